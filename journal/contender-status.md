@@ -28,6 +28,7 @@ Such a key had no status, so the lock was granted again.
 
 **Fix.** The entry that raises the version, and the restore of an earlier backup, inspect each rewritten key that has a lease and a numeric name.
 It is marked only if its oldest retained version was a contender. Until then, the reads of locks on an upgraded replica apply the same rule.
+A response in parts is evaluated twice, so its second pass repeats the decisions of the first, whatever a compaction has changed.
 A record is immutable and may be an event too, so the status is written by a put of the same value.
 
 **Failed attempt.** Commit `1d4cc9d`, which `27d8b59` undid, guessed from the name when the creation was compacted, and always before `upgrade finalize`: a hexadecimal number of 2^40 or more counted as a lease ID.

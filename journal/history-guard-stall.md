@@ -8,10 +8,10 @@
 
 **Fix.** Once a delete is complete, its written events are read. They are the same events, so costs and outcomes are unchanged and no cluster version is needed. Watches take the same path.
 
-**Still open.** While a delete is pending, every such guard at or before its revision runs the scan, even if its own range is unrelated. The scan has no charge, and reads every slot of each leaf
+**While a delete was pending**, every such guard at or before its revision still ran the scan, even if its own range was unrelated. The scan has no charge, and reads every slot of each leaf
 that has changed since, including the tombstones of earlier deletes. A second tester made it read 1,000,000 slots per guard with 8,192 creations: three transactions of 140 guards delayed an unrelated put by 3.5 to 5.3 s.
-That took two deletes of a million keys, and timing within about 0.3 s. The estimator sees only the guard's own range. It could refuse many such guards while a delete is pending, which would change no entry's outcome; that was not tried.
-`TestKnownIssueGuardsDoNotScanUnrelatedPendingDeletion` shows it.
+That took two deletes of a million keys, and timing within about 0.3 s. Apply now caches the keys that guards have read of a pending delete, so it searches each part of the range once. Costs and outcomes are unchanged.
+`TestGuardsDoNotScanUnrelatedPendingDeletion` and `TestGuardsCostTheSameDuringAndAfterDeletion` show it.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The import merges the permissions of one range into their union.
 
-**Cost.** None. A cluster that an earlier release imported keeps its copies: `role get` shows them, and each needs a revocation.
+**Cost.** None. A cluster that an earlier release imported keeps its copies: from cluster version 4, a revocation or a grant replaces them all (`TestPermissionChangeReplacesDuplicateRangesFromVersion4`).
 
 **Test.** e2e: `TestImportedRoleHasOnePermissionPerRange`.

@@ -13,9 +13,17 @@ That count first detaches the keys of a pending large delete, because replicas c
 
 **Tests.** `TestQuotaLimitsSumOfTransaction` and `TestTransactionCannotOverfillLease`.
 
-## Still open
+## A quota after a large delete
 
-- After a delete of over 1,024 keys that leaves a part of a prefix, its quota counts the deleted keys until the recount ends. An exact use needs sizes in the store's tree,
-  and a lower bound would let the prefix exceed its quota. `TestKnownIssueQuotaCountsKeysOfLargeDelete` shows it.
-- Expiry deletes about 625,000 keys a second, so a lock's lease expires late behind leases that hold millions of keys. Preferring leases with few keys needs their exact counts, which
-  differ between replicas during a large delete until each lease is read in full. `TestKnownIssueLeaseExpiresLateBehindLargeLeases` shows it.
+After a delete of over 1,024 keys that left a part of a prefix, puts failed as over the quota until the recount ended. An exact use needs sizes in the store's tree, and a lower bound would let the prefix exceed its quota.
+From cluster version 4, such a put continues the count by 1,024 keys. If that does not decide, it is refused as overload, which clients may repeat.
+Tests: `TestQuotaExcludesKeysOfLargeDelete` and `TestUndecidedQuotaRefusesAsOverload`.
+
+## Expiry behind large leases
+
+Expiry deletes about 625,000 keys a second, so a lock's lease expired late behind leases that held millions of keys. From cluster version 4, a lease with about 128 keys or more that is 500 ms late
+gets a new deadline just before the log time, in the order of the leases' costs. The deadline is replicated, so the order survives a snapshot. Large leases thereby wait for all small ones.
+While a large delete is pending, apply reads the key list of each such lease once, without a charge, because its exact size decides.
+Test: `TestSmallLeaseExpiresBeforeBacklogOfLargeLeases`.
+
+**Still open.** The large leases themselves end late, because a faster expiry would stall all writes. `TestKnownIssueLeasesWithMillionsOfKeysExpireLate` shows it.

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 const (
 	// A checkpoint is the first entry of each interval of log time, so all replicas choose the same ones.
 	checkpointInterval = 5 * time.Second
-	maxCheckpoints     = 4
+	maxCheckpoints     = 8
+	// partialHashFlag is set in the index of a checkpoint of fsm.Machine.GetPartialHash, which needs cluster version 4.
+	partialHashFlag = 1 << 63
 )
 
 // checkpoint is this replica's state hash at one index, and what the others reported for it.
@@ -20,13 +23,19 @@ type checkpoint struct {
 	differentHashes map[raft.MemberID]uint64
 }
 
-// recordCheckpoint proposes a hash report: member ID (8) | index (8) | hash (8).
 func (a *applyStage) recordCheckpoint() {
-	// The hash would have to wait for the rest of a large range delete. The next checkpoint covers it.
-	if a.machine.GetStore().HasPendingDeletion() {
-		return
+	// The full hash would have to wait for the rest of a large range delete, which each replica completes at its own time.
+	if !a.machine.GetStore().HasPendingDeletion() {
+		a.reportCheckpoint(checkpoint{index: a.position.Index, hash: a.machine.GetHash()})
 	}
-	own := checkpoint{index: a.position.Index, hash: a.machine.GetHash()}
+	if a.machine.GetVersion() >= fsm.Version4 {
+		hash := a.machine.GetPartialHash() + uint64(a.machine.GetStore().GetRevision())
+		a.reportCheckpoint(checkpoint{index: a.position.Index | partialHashFlag, hash: hash})
+	}
+}
+
+// reportCheckpoint proposes a hash report: member ID (8) | index (8) | hash (8).
+func (a *applyStage) reportCheckpoint(own checkpoint) {
 	if a.checkpoints = append(a.checkpoints, own); len(a.checkpoints) > maxCheckpoints {
 		a.checkpoints = a.checkpoints[1:]
 	}
@@ -51,7 +60,7 @@ func (a *applyStage) checkHashReport(report []byte) error {
 		if own.index != index || own.hash == hash {
 			continue
 		}
-		a.config.Logger.Error("state hashes differ", "index", index, "ownHash", own.hash, "member", formatID(reporter), "memberHash", hash)
+		a.config.Logger.Error("state hashes differ", "index", index&^partialHashFlag, "ownHash", own.hash, "member", formatID(reporter), "memberHash", hash)
 		if own.differentHashes == nil {
 			own.differentHashes = map[raft.MemberID]uint64{}
 		}
@@ -63,7 +72,7 @@ func (a *applyStage) checkHashReport(report []byte) error {
 			}
 		}
 		if agreementCount >= membership.GetQuorumSize() {
-			return fmt.Errorf("hash at index %d is %x, expected %x: %w", index, own.hash, hash, ErrDiverged)
+			return fmt.Errorf("hash at index %d is %x, expected %x: %w", index&^partialHashFlag, own.hash, hash, ErrDiverged)
 		}
 	}
 	return nil

@@ -60,6 +60,7 @@ type checker struct {
 
 	leaders       map[uint64]leaderIdentity
 	appliedStates map[uint64]appliedState
+	partialHashes map[uint64]uint64
 	// appliedIndex is the highest of any replica, and the next two fields are those at that index.
 	appliedIndex   uint64
 	appliedLogTime time.Duration
@@ -81,7 +82,7 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, history: history{revisions: make([][]change, 2), keys: map[string][]change{}},
 		writes: map[string]*write{}, leases: map[int64]*leaseRecord{}, releasedTokens: map[int64]bool{},
-		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, minVoterCount: c.config.replicaCount,
+		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, partialHashes: map[uint64]uint64{}, minVoterCount: c.config.replicaCount,
 		commitBoundMessage: raft.Message{Type: raft.MessageCommitBound},
 	}
 }
@@ -140,6 +141,11 @@ func (k *checker) checkSingleLeader(m *raft.Message) {
 func (k *checker) observeAppliedState(n *node) {
 	status, machine := n.replica.GetStatus(), n.replica.GetMachine()
 	k.version = max(k.version, machine.GetVersion())
+	if expected, isKnown := k.partialHashes[status.AppliedIndex]; !isKnown {
+		k.partialHashes[status.AppliedIndex] = machine.GetPartialHash()
+	} else if actual := machine.GetPartialHash(); actual != expected {
+		reportViolation(checkerStateHash, "n%d has the partial hash %x at index %d, expected %x", n.id, actual, status.AppliedIndex, expected)
+	}
 	// GetHash would complete a pending range delete. A later step does that.
 	if !machine.GetStore().HasPendingDeletion() {
 		actual := appliedState{machine.GetHash(), machine.GetStore().GetRevision(), machine.GetLogTime()}

@@ -43,6 +43,9 @@ type Change struct {
 	Permission    Permission `json:"permission,omitzero"`
 	SigningKey    []byte     `json:"signingKey,omitempty"`
 	Fingerprint   string     `json:"fingerprint,omitempty"`
+	// RemovesDuplicates makes a grant or revocation replace every copy of its range, of which an earlier import may have left several.
+	// Apply sets it from cluster version 4.
+	RemovesDuplicates bool `json:"-"`
 }
 
 // Encode returns the change's log form.
@@ -203,6 +206,9 @@ func (s *State) changeRole(change Change) error {
 	}
 	role := &Role{Name: change.Role, Permissions: slices.Clone(previous.Permissions)}
 	index := slices.IndexFunc(role.Permissions, change.Permission.hasSameRange)
+	if change.RemovesDuplicates && index >= 0 {
+		role.Permissions = role.Permissions[:index+1+len(slices.DeleteFunc(role.Permissions[index+1:], change.Permission.hasSameRange))]
+	}
 	switch {
 	case change.Operation == DeleteRole:
 		role = nil

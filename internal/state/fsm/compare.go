@@ -69,13 +69,13 @@ func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided
 		return false, false
 	}
 	isTrue = true
-	err := e.machine.store.ReadHistory(compare.Number, revision, nil, func(event *kv.Event) bool {
-		if kv.IsKeyInRange(event.Key, compare.Key, compare.End) {
-			keyValue, isFound := e.transaction.Get(event.Key)
+	err := e.transaction.ReadChangedKeys(compare.Number, func(key []byte) bool {
+		if kv.IsKeyInRange(key, compare.Key, compare.End) {
+			keyValue, isFound := e.transaction.Get(key)
 			isTrue = !isFound || matchesCompare(compare, &keyValue)
 		}
 		remainingCount--
-		return e.chargeCost(1+Cost(len(event.Key)/comparedBytesPerCost)) && isTrue && remainingCount > 0
+		return e.chargeCost(1+Cost(len(key)/comparedBytesPerCost)) && isTrue && remainingCount > 0
 	})
 	return isTrue, err == nil && remainingCount > 0
 }

@@ -106,6 +106,26 @@ func TestContenderThatMovedBeforeVersion4IsRetained(t *testing.T) {
 	}
 }
 
+func TestCompactionBetweenPassesKeepsMovedContenderInResponse(t *testing.T) {
+	m := newVersion3Machine(t)
+	m.putWithLeases("n/1", 1, 2)
+	request := m.decodeRange(&pb.RangeRequest{Key: []byte("n/"), RangeEnd: []byte("n0")})
+	request.Selection = wire.SelectContenders
+	evaluate := func(q *Query, budget Budget) ([]byte, error) {
+		return q.ReadRange(&QueryOptions{Budget: budget}, request)
+	}
+	query, streamedBytes := m.NewQuery(), 0
+	measuredBytes := testutil.RequireResult(query.MeasureResponse(evaluate, UnlimitedBudget, 100))(t)
+	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
+	testutil.RequireNoError(t, query.StreamResponse(evaluate, UnlimitedBudget, func(part []byte) error {
+		streamedBytes += len(part)
+		return nil
+	}))
+	if streamedBytes != measuredBytes {
+		t.Errorf("the response has %d bytes, expected the measured %d", streamedBytes, measuredBytes)
+	}
+}
+
 // A call that followed the queue by its events has ignored the older key, and may have been granted the lock.
 func TestMemberRemovalKeepsKeyBehindLateContender(t *testing.T) {
 	const removedID = 0xa1

@@ -50,6 +50,23 @@ func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 	return oldest.CreateRevision == keyValue.CreateRevision && oldest.IsContender(kv.GetQueuePrefix(keyValue.Key))
 }
 
+// shouldReportAsContender lets the reads of locks see a moved contender before Version4 marks it.
+// The response of a write must stay that of the releases, because sessions store it.
+func (e *executor) shouldReportAsContender(keyValue *kv.KeyValue) (isMoved bool) {
+	if e.transaction != nil || !keyValue.MayBeMovedContender() {
+		return false
+	}
+	// A compaction or a new cluster version between the passes must not change the length of the response.
+	if e.isSecondPass() {
+		isMoved, e.stream.contenderDecisions = e.stream.contenderDecisions[0], e.stream.contenderDecisions[1:]
+		return isMoved
+	}
+	if isMoved = e.machine.GetVersion() < Version4 && e.machine.isMovedContender(keyValue); e.stream != nil {
+		e.stream.contenderDecisions = append(e.stream.contenderDecisions, isMoved)
+	}
+	return isMoved
+}
+
 // isContenderSinceCreation excludes a key that became a contender by a later put, which a waiting call may have ignored.
 func (m *Machine) isContenderSinceCreation(keyValue *kv.KeyValue) bool {
 	return (keyValue.Version == 1 || keyValue.CreateRevision > m.version4Revision) && keyValue.IsContender(kv.GetQueuePrefix(keyValue.Key))

@@ -3,6 +3,8 @@ package fsm
 import (
 	"math"
 	"time"
+
+	"quorate/internal/state/lease"
 )
 
 // All constants of this file determine how entries apply. See journal/lease-expiry.md.
@@ -17,6 +19,10 @@ const (
 	maxExpiryLevel         = 10 * time.Millisecond
 	// Once a lease is this late, every second expiry is that of a short TTL, for which a delay matters most.
 	minBacklogDelay = 500 * time.Millisecond
+	// From version 4, such a late lease with keys of this cost, about 128, is queued again behind the due leases that cost less.
+	minPostponedCost Cost = 512
+	// Its new deadline is within postponedInterval before the log time, at 1 ns per unit of its cost, so it stays due.
+	postponedInterval = time.Millisecond
 )
 
 func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
@@ -35,6 +41,9 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		if expired == nil {
 			return
 		}
+		if m.postponeLargeLease(expired, logTime) {
+			continue
+		}
 		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && m.leases.GetCount()%2 == 0 {
 			expired = m.leases.FindExpired(logTime, true)
 		}
@@ -43,6 +52,20 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 			m.expiredCount.Add(1)
 		}
 	}
+}
+
+// postponeLargeLease keeps the leases with many keys from delaying those of locks. It reports whether it changed the deadline of expired.
+func (m *Machine) postponeLargeLease(expired *lease.Lease, logTime time.Duration) bool {
+	if logTime-expired.Deadline <= minBacklogDelay || m.GetVersion() < Version4 {
+		return false
+	}
+	m.detachHiddenKeys(expired)
+	cost := getLeaseKeysCost(expired.GetKeyCount(), expired.GetKeyBytes())
+	if cost < minPostponedCost {
+		return false
+	}
+	m.leases.PostponeDeadline(expired, logTime-max(postponedInterval-time.Duration(cost), 0))
+	return true
 }
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease

@@ -7,7 +7,6 @@ package fsm
 
 import (
 	"fmt"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +87,8 @@ type Machine struct {
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became Version4.
 	version4Revision int64
+	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since Version4.
+	changeHash uint64
 
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
 	IsReplaying         bool
@@ -323,6 +324,7 @@ func (m *Machine) applyAuthChange(request []byte) error {
 	if err != nil {
 		return wire.ErrMalformed
 	}
+	change.RemovesDuplicates = m.GetVersion() >= Version4
 	next, err := m.GetAuthState().ApplyChange(change)
 	if err != nil {
 		return err
@@ -364,13 +366,4 @@ func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool)
 		defer m.leaseMutex.Unlock()
 	}
 	return maintain(m.store)
-}
-
-// GetHash returns a hash of the keys, leases, auth state, sessions, quotas and cluster version, without reading a key.
-// It is equal on all replicas at one applied index. It completes a pending range delete first.
-func (m *Machine) GetHash() uint64 {
-	m.leaseMutex.Lock()
-	defer m.leaseMutex.Unlock()
-	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
-		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.costBuckets.expiry<<1^m.costBuckets.overrun<<32)
 }

@@ -90,8 +90,7 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 	scan := &e.scan
 	scan.visitedCount++
-	// The response of a write must stay that of the releases, because sessions store it.
-	if scan.request.Selection != wire.SelectAllKeys && e.transaction == nil && e.machine.GetVersion() < Version4 && e.machine.isMovedContender(keyValue) {
+	if scan.request.Selection != wire.SelectAllKeys && e.shouldReportAsContender(keyValue) {
 		keyValue.ContenderStatus = kv.ContenderRetained
 	}
 	if !matchesFilters(&scan.request, keyValue) {

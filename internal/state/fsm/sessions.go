@@ -55,6 +55,7 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 		m.applyCommand(c, &outcome)
 		m.executor.omitsHeader = false
 		m.outcome = m.appendOutcome(m.appendOutcomeOwner(m.outcome[:0], c, &outcome), &outcome)
+		m.hashOutcome(number, &outcome)
 		m.sessions.RecordOutcome(owner, number, m.outcome, m.GetLogTime())
 	}
 	if result == nil {

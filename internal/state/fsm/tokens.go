@@ -22,6 +22,8 @@ func (m *Machine) applyTokenExtension(caller auth.Identity, request []byte) erro
 	}
 	claims := auth.Claims{Identity: caller, Expiry: time.Duration(binary.BigEndian.Uint64(request))}
 	m.tokenExtensions.ExtendToken(claims, m.GetLogTime(), time.Duration(binary.BigEndian.Uint64(request[8:])))
+	// Replicas remove an expired extension at different times.
+	m.hashChange(caller.CredentialVersion, uint64(claims.Expiry), uint64(max(m.GetTokenExpiry(claims), m.GetLogTime())))
 	return nil
 }
 

@@ -1,6 +1,9 @@
 package fsm
 
-import "quorate/internal/wire"
+import (
+	"quorate/internal/state/mvcc"
+	"quorate/internal/wire"
+)
 
 // writePlan holds the puts of a transaction. From cluster version 4 the limits of leases and prefixes apply to their sum, whatever their order.
 type writePlan struct {
@@ -54,9 +57,18 @@ func (e *executor) checkPlannedGrowth() error {
 		mayExceed = e.reserveQuota(put) || mayExceed
 	}
 	for index := 0; mayExceed && index < len(e.plan.puts); index++ {
-		if err := e.machine.quotas.CheckReservations(e.plan.puts[index].Key); err != nil {
+		if err := e.machine.checkQuotas(e.transaction, e.plan.puts[index].Key); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (m *Machine) checkQuotas(transaction *mvcc.Transaction, key []byte) error {
+	if m.GetVersion() >= Version4 {
+		if err := m.quotas.ResolveReservations(transaction, key, countStepKeyCount); err != nil {
+			return err
+		}
+	}
+	return m.quotas.CheckReservations(key)
 }

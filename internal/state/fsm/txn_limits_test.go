@@ -70,9 +70,7 @@ func TestTransactionCannotOverfillLease(t *testing.T) {
 	}
 }
 
-// The store cannot size a part of a prefix without reading its keys.
-func TestKnownIssueQuotaCountsKeysOfLargeDelete(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestQuotaExcludesKeysOfLargeDelete(t *testing.T) {
 	t.Parallel()
 	const keyCount, keyBytes = 2000, 64 + len("a/00000")
 	m := newNewestMachine(t)
@@ -82,9 +80,34 @@ func TestKnownIssueQuotaCountsKeysOfLargeDelete(t *testing.T) {
 	m.requireErrorText(buildPut("a/new", 0), "<nil>")
 }
 
-// Expiry deletes about 625,000 keys a second, in the order of the deadlines.
-func TestKnownIssueLeaseExpiresLateBehindLargeLeases(t *testing.T) {
+func TestUndecidedQuotaRefusesAsOverload(t *testing.T) {
+	t.Parallel()
+	const keyCount, keyBytes = 3500, 64 + len("a/00000")
+	m := newNewestMachine(t)
+	m.Apply(buildLimitCommand("a/", int64(keyCount*keyBytes)), nil)
+	m.putKeys("a/", keyCount, 0)
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("a/00001"), RangeEnd: []byte("a/02001")})
+	m.requireErrorText(buildPut("a/00001", 0), "too many requests")
+	m.putKeys("a/", keyCount, 0)
+	m.requireErrorText(buildPut("a/new", 0), "is exceeded")
+}
+
+func TestSmallLeaseExpiresBeforeBacklogOfLargeLeases(t *testing.T) {
+	if _, isFound, _ := expireBehindLargeLeases(t).store.GetLatest([]byte("lock")); isFound {
+		t.Error("a lease with one key exists 2 s after its deadline")
+	}
+}
+
+// Expiry deletes about 625,000 keys a second.
+func TestKnownIssueLeasesWithMillionsOfKeysExpireLate(t *testing.T) {
 	testutil.ExpectFailure(t)
+	if leaseCount := expireBehindLargeLeases(t).leases.GetCount(); leaseCount > 0 {
+		t.Errorf("%d leases exist 2 s after their deadline", leaseCount)
+	}
+}
+
+// expireBehindLargeLeases returns a machine 2 s after the common deadline of 30 full leases and the lease of the key "lock".
+func expireBehindLargeLeases(t *testing.T) *testMachine {
 	t.Parallel()
 	const largeLeaseCount, ttl, maxDelay = 30, time.Second, 2 * time.Second
 	m := newNewestMachine(t)
@@ -97,7 +120,5 @@ func TestKnownIssueLeaseExpiresLateBehindLargeLeases(t *testing.T) {
 	for logTime := ttl; logTime <= ttl+maxDelay; logTime += time.Millisecond {
 		m.setLogTime(logTime)
 	}
-	if m.leases.Find(largeLeaseCount+1) != nil {
-		t.Errorf("a lease with one key exists %v after its deadline", maxDelay)
-	}
+	return m
 }

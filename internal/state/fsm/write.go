@@ -68,7 +68,7 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 	case e.plan.isOpen:
 		e.plan.puts = append(e.plan.puts, request)
 	case !e.machine.quotas.IsEmpty() && e.reserveQuota(request):
-		return e.machine.quotas.CheckReservations(request.Key)
+		return e.machine.checkQuotas(e.transaction, request.Key)
 	}
 	return e.err
 }
@@ -88,6 +88,7 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	var previous kv.KeyValue
 	if e.machine.GetVersion() >= Version4 {
 		previous = e.transaction.PutWithStatus(request.Key, request.Value, request.Lease, request.CreatorID)
+		e.machine.changeHash += e.transaction.GetLastPutHash()
 	} else {
 		previous = e.transaction.Put(request.Key, request.Value, request.Lease)
 	}

@@ -119,9 +119,7 @@ func (t *Table) insertRecord(record Record) {
 
 // Renew restarts the TTL of lease at logTime, in constant time. It never shortens the lease.
 func (t *Table) Renew(lease *Lease, logTime time.Duration) {
-	t.hash ^= lease.computeHash()
-	lease.Deadline = max(lease.Deadline, computeDeadline(lease.TTLSeconds, logTime))
-	t.hash ^= lease.computeHash()
+	t.PostponeDeadline(lease, computeDeadline(lease.TTLSeconds, logTime))
 }
 
 // Remove deletes lease and its list of keys.
@@ -194,4 +192,11 @@ func (s *Snapshot) VisitLeases(visit func(*Lease) bool) {
 			return
 		}
 	}
+}
+
+// PostponeDeadline moves the deadline of lease to deadline, unless it is later already.
+func (t *Table) PostponeDeadline(lease *Lease, deadline time.Duration) {
+	t.hash ^= lease.computeHash()
+	lease.Deadline = max(lease.Deadline, deadline)
+	t.hash ^= lease.computeHash()
 }

@@ -254,7 +254,14 @@ func (s *Store) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, 
 	current := s.state.Load()
 	pinned, readerCount := current.pinEpoch()
 	defer readerCount.Add(-1)
-	return current.readHistory(pinned, fromRevision, toRevision, filter, nil, visit)
+	return current.readHistory(pinned, fromRevision, eventScan{toRevision: toRevision}, filter, visit)
+}
+
+// ReadChangedKeys is ReadHistory for the keys of all committed events from fromRevision on.
+// Repeated calls search the range of a pending deletion only once.
+func (t *Transaction) ReadChangedKeys(fromRevision int64, visit func(key []byte) bool) error {
+	scan := eventScan{toRevision: math.MaxInt64, cachesDeletedKeys: true}
+	return t.state.readHistory(t.state.epoch.Load(), fromRevision, scan, nil, func(event *Event) bool { return visit(event.Key) })
 }
 
 // ReadHistory is like the store's, and also reads events committed after the view was opened,
@@ -274,21 +281,20 @@ func (v *View) ScanHistory(fromRevision, toRevision int64, filter RangeFilter, s
 	}
 	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
-	return v.state.readHistory(v.epoch, fromRevision, toRevision, filter, selectKeys, visit)
+	return v.state.readHistory(v.epoch, fromRevision, eventScan{toRevision: toRevision, selectKeys: selectKeys}, filter, visit)
 }
 
-func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filter RangeFilter, selectKeys KeySelector, visit func(*Event) bool) error {
+func (s *state) readHistory(pinned *epoch, fromRevision int64, scan eventScan, filter RangeFilter, visit func(*Event) bool) error {
 	if fromRevision < pinned.compactRevision {
 		return ErrCompacted
 	}
-	if toRevision = min(toRevision, s.revision.Load()); fromRevision > toRevision {
+	if scan.state, scan.toRevision = s, min(scan.toRevision, s.revision.Load()); fromRevision > scan.toRevision {
 		return nil
 	}
-	scan := eventScan{state: s, toRevision: toRevision, selectKeys: selectKeys}
 	sequence := s.findSequenceAfter(fromRevision-1, pinned.firstSequence)
 	endSequence := s.committedEndSequence.Load()
 	deletions := s.findRangeDeletions(sequence)
-	for ; len(deletions) > 0 && deletions[0].revision <= toRevision; deletions = deletions[1:] {
+	for ; len(deletions) > 0 && deletions[0].revision <= scan.toRevision; deletions = deletions[1:] {
 		d := &deletions[0]
 		if !scan.visitEvents(sequence, d.firstSequence, visit) {
 			return nil
@@ -311,16 +317,40 @@ type eventScan struct {
 	*state
 	toRevision int64
 	selectKeys KeySelector
-	decoded    Event
-	groupKeys  [cacheline.GroupLength][]byte
+	// cachesDeletedKeys is only for the writer. The events of a pending deletion then have only their Key.
+	cachesDeletedKeys bool
+	decoded           Event
+	groupKeys         [cacheline.GroupLength][]byte
 }
 
 // visitDeletion derives the events of d only while it is pending, because that passes every key that was created in its range since.
 func (s *eventScan) visitDeletion(d *rangeDeletion, visit func(*Event) bool) bool {
-	if s.getPendingDeletions().findOverlap(d.firstSequence, d.endSequence) != nil {
+	switch pending := s.getPendingDeletions().findOverlap(d.firstSequence, d.endSequence); {
+	case pending == nil:
+		return s.visitEvents(d.firstSequence, d.endSequence, visit)
+	case s.cachesDeletedKeys:
+		return s.visitDeletedKeys(pending, visit)
+	default:
 		return s.visitDeletionEvents(d, &s.decoded, visit)
 	}
-	return s.visitEvents(d.firstSequence, d.endSequence, visit)
+}
+
+func (s *eventScan) visitDeletedKeys(d *pendingDeletion, visit func(*Event) bool) bool {
+	for _, key := range d.firstKeys {
+		if s.decoded = (Event{KeyValue: KeyValue{Key: key}}); !visit(&s.decoded) {
+			return false
+		}
+	}
+	remainder := d.rangeDeletion
+	if keyCount := len(d.firstKeys); uint64(keyCount) == d.endSequence-d.firstSequence {
+		return true
+	} else if keyCount > 0 {
+		remainder.bounds.start = GetNextKey(d.firstKeys[keyCount-1])
+	}
+	return s.visitDeletionEvents(&remainder, &s.decoded, func(event *Event) bool {
+		d.firstKeys = append(d.firstKeys, event.Key)
+		return visit(event)
+	})
 }
 
 // visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.

@@ -41,6 +41,8 @@ type pendingDeletion struct {
 	cursorSequence uint64
 	// marks has the start of each part into which earlier pending deletions split the range.
 	marks []sequenceMark
+	// firstKeys caches the keys of the first events, as far as ReadChangedKeys has read them.
+	firstKeys [][]byte
 	// keyCounts caches the number of keys that tree nodes had before the deletion.
 	keyCounts map[*node]int64
 	visit     func(KeyValue)

@@ -116,6 +116,8 @@ func GetLiveBytes(kv *KeyValue) int64 {
 type totals struct {
 	hash                uint64
 	liveBytes, keyCount int64
+	// lastRecordHash is that of the last addValue.
+	lastRecordHash uint64
 	// largeRecordHashes is indexed by sequence. With it, replacing or deleting a value takes time independent of its size.
 	largeRecordHashes map[uint64]uint64
 }
@@ -146,10 +148,11 @@ func (t *totals) cacheHash(sequence, hash uint64) {
 // addValue adds (sign 1) or subtracts (-1) kv, whose encoding is record.
 func (t *totals) addValue(record []byte, kv *KeyValue, sign int64) {
 	if len(record) < minLargeRecordBytes {
-		t.hash += uint64(sign) * hashRecord(record)
+		t.lastRecordHash = hashRecord(record)
 	} else {
-		t.hash += uint64(sign) * t.hashLargeRecord(record, sign)
+		t.lastRecordHash = t.hashLargeRecord(record, sign)
 	}
+	t.hash += uint64(sign) * t.lastRecordHash
 	t.liveBytes += sign * GetLiveBytes(kv)
 	t.keyCount += sign
 }

@@ -98,6 +98,9 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 	return previous
 }
 
+// GetLastPutHash returns the hash of the version that a put wrote. It must directly follow that put.
+func (t *Transaction) GetLastPutHash() uint64 { return t.state.totals.lastRecordHash }
+
 // IsUnchangedSince reports whether key has no event after revision, which a deleted key may have too.
 // It returns ErrCompacted if such an event may have left the history.
 func (t *Transaction) IsUnchangedSince(key []byte, revision int64) (bool, error) {

@@ -3,6 +3,10 @@ package quota
 import (
 	"bytes"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quorate/internal/kv"
 	"quorate/internal/state/mvcc"
 )
@@ -75,4 +79,25 @@ func (q *Quota) advanceCount(source *mvcc.Transaction, maxKeyCount int) (keyCoun
 		*q = Quota{Limit: q.Limit, UsedBytes: q.CountedBytes}
 	}
 	return keyCount
+}
+
+// ResolveReservations precedes CheckReservations from cluster version 4. If a quota of key seems exceeded only by keys that
+// a large delete may have removed, it continues the count by maxKeyCount keys, and returns an overload error if that does not decide.
+func (t *Table) ResolveReservations(source *mvcc.Transaction, key []byte, maxKeyCount int) (err error) {
+	t.visitCovering(key, func(q *Quota) {
+		if err != nil || !q.isUndecided() {
+			return
+		}
+		plannedBytes := q.plannedBytes
+		q.advanceCount(source, maxKeyCount)
+		t.collectCounting()
+		if q.plannedCommand, q.plannedBytes = t.commandCount, plannedBytes; q.isUndecided() {
+			err = status.Errorf(codes.ResourceExhausted, "%s: the use of the prefix %q is being counted", rpctypes.ErrTooManyRequests, q.Prefix)
+		}
+	})
+	return err
+}
+
+func (q *Quota) isUndecided() bool {
+	return q.IsCounting() && q.isExceeded() && (q.NeedsRecount || q.CountedBytes+q.plannedBytes <= q.LimitBytes)
 }
