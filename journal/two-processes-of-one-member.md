@@ -62,8 +62,28 @@ Rejected: accepting only the verified incarnation refuses a rollback. Withholdin
 **Cost.** In a mixed cluster, an earlier release on an old or damaged disk cannot catch up until it is upgraded or its data directory is emptied; its log says so. If a replacement
 is abandoned halfway, the former process must be restarted. Up to 64 records per member stay for ever, and later processes get none.
 
-**Limits.** A peer of an earlier release checks nothing. While the member's latest verification is incomplete, or if a unanimous election verified the replacement, the hello is accepted. The process is
-then ignored, but counts after a restart without a reboot: `TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine`. Refusing then too would refuse a replica that reconnects during its own catch-up.
-
 **Tests.** `TestReplacedProcessOfEarlierReleaseCountsTowardNoMajority` runs the binaries of all three releases; without the checks, each of its six cases committed a write.
 Also `TestSupersededLegacyProcessCountsTowardNoMajority`, `TestLegacyProcessCountsAfterRollbackOfReplacement` and `TestEarlierReleaseOnSupersededDiskIsRefused`.
+
+## A former process that no upgraded peer has seen
+
+A tester broke both checks, with all three releases. The replacement had joined before the upgrade, or in a unanimous election, so no catch-up was recorded as complete and the hello was accepted.
+The former process then got a fresh record, and counted. The same gap let a recorded one save the later verification, and count after a restart.
+
+Refusing every log behind an incomplete verification would refuse a replica that reconnects during its own catch-up. But that replica says in each message that it is unverified, and the former process never does.
+So the transport *quarantines* a connection whose hello is behind the member's latest verification of any kind. It drops the peer's messages until one is unverified, and until then sends it no entries and no snapshot,
+so that its log stays behind across restarts. After a timeout it closes the connection, in case the peer has caught up through another.
+
+A leader of `237f258` records no verification. A member that starts without one therefore records a *log floor*: a committed entry that it has saved, at or after the end of its recovered log. It is shared like the records above.
+
+**Cost.** In a mixed cluster, upgraded peers also ignore an earlier release that `trust-disk` verified, while stopped, after a failed catch-up or election. Upgrade it; their log says so.
+
+**Tests.** `TestUnseenProcessOfEarlierReleaseCountsTowardNoMajority`, whose six cases each committed a write before, and `TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified`.
+
+## What remains
+
+- The former process and a peer of an earlier release are a majority of three without any upgraded replica. No new code runs there.
+- The former process can get the verification and its entry from a leader of an earlier release, or through a connection from before the verification. After a restart it has a new incarnation, a witness, that entry and that verification.
+  So has the replacement after a rollback, on the disk that it had at that entry. A peer that has been cut off since then gets the same bytes from both, so it must count both or neither.
+  Counting neither would make every restart of an earlier release need all other voters, and would not close the first case. `TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine` shows it.
+- A connection is checked at its hello only. Closing it at each later verification was rejected, because a unanimous election would lose its own votes.

@@ -88,3 +88,27 @@ func (s LogSummary) LacksCatchUp(id MemberID, peerLog LogSummary) bool {
 		})
 	return isComplete && peerLog.LastIndex > 0 && peerLog.IsBehind(LogSummary{LastTerm: verification.Term, LastIndex: verification.Index})
 }
+
+// LacksVerification reports whether peerLog ends before the latest verification of member id, complete or not, or before its log floor.
+func (s LogSummary) LacksVerification(id MemberID, peerLog LogSummary) bool {
+	verification, _ := findVerification(s.Verifications, id)
+	floor, _ := findVerification(s.Verifications, getLogFloorID(id))
+	return peerLog.LastTerm < verification.CampaignTerm ||
+		peerLog.IsBehind(LogSummary{LastTerm: verification.Term, LastIndex: verification.Index}) ||
+		peerLog.IsBehind(LogSummary{LastTerm: floor.Term, LastIndex: floor.Index})
+}
+
+// getLogFloorID returns the ID of the record whose Term and Index name a committed entry that member id has saved.
+func getLogFloorID(id MemberID) MemberID { return ^id }
+
+// recordLogFloor stands in for the generation of a verification by the first release, which records none.
+func (n *Node) recordLogFloor() {
+	index := min(n.commitIndex, n.storage.savedIndex)
+	if n.minLogFloor.Index == 0 || !n.isVerified || index < n.log.baseIndex {
+		return
+	}
+	if term := n.log.getTerm(index); term > n.minLogFloor.Term || index >= n.minLogFloor.Index {
+		n.minLogFloor = Position{}
+		n.recordVerification(Verification{ID: getLogFloorID(n.config.ID), Term: term, Index: index})
+	}
+}

@@ -91,7 +91,8 @@ func TestWitnessOfFirstReleaseHoldsOnlyIfLogCoversVerification(t *testing.T) {
 	}
 }
 
-// The transport refuses the former process unless the member's latest verification is incomplete or was a unanimous election.
+// The transport ignores the former process while its log lacks the verification entry. This one has received that from a leader of an
+// earlier release, so its peers get the same input as in TestLegacyProcessCountsAfterRollbackOfReplacement.
 func TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
@@ -100,6 +101,9 @@ func TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine(t *testing.T) 
 	member.config.Incarnation = Incarnation{'a'}
 	c.advanceTime(testElectionTimeout)
 	member.Node = c.replaceProcess(member)
+	for _, entry := range leader.log.copyEntries(nil, member.log.lastIndex, leader.log.lastIndex) {
+		member.log.appendEntry(entry)
+	}
 	restartNode(member, Incarnation{}, leader.verifications)
 	member.config.Incarnation, other.isPaused = Incarnation{'c'}, true
 	leader.Propose(EntryCommands, []byte("write"))

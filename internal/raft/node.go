@@ -86,6 +86,8 @@ type Node struct {
 	// verifications is replaced and never modified, because messages and writes share it.
 	verifications         []Verification
 	verificationsSendTime time.Duration
+	// minLogFloor is the end of the recovered log until recordLogFloor has passed it. It is zero if the member needs no such record.
+	minLogFloor Position
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
@@ -121,6 +123,9 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	}
 	n.commitBound, n.verifications, n.reliesOnWitness, n.lastEntryTime = state.CommitBound, state.Verifications, state.IsVerified, now.Raw
 	n.verifiedGeneration = n.findLatestGeneration()
+	if state.IsVerified && n.verifiedGeneration == (generation{}) {
+		n.minLogFloor = Position{Index: n.log.lastIndex, Term: n.log.getLastEntry().Term}
+	}
 	if _, position := findVerification(n.verifications, config.ID); state.IsVerified && position == len(n.verifications) {
 		// The first release saves no Verification. Those up to the end of the log preceded the last run on this disk.
 		n.reliesOnWitness, n.verifiedGeneration = false, generation{term: n.log.getLastEntry().Term, index: n.log.lastIndex}
@@ -248,6 +253,7 @@ func (n *Node) Flush() {
 	if n.isReplaced {
 		return
 	}
+	n.recordLogFloor()
 	n.shareVerifications()
 	n.raiseCommitBoundFromLog()
 	if n.isVersion3 {

@@ -39,6 +39,16 @@ func TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade(t *testing.T)
 	})
 }
 
+// moveMember gives the member of former a new address, and returns the stopped replica for it.
+func moveMember(t *testing.T, c *cluster.Cluster, former *cluster.Replica) *cluster.Replica {
+	replacement := c.AddReplica(former.Name)
+	cluster.WaitUntil(t, "the member has its new address", func() error {
+		_, err := cluster.RunQuorate(slices.Concat([]string{"member", "update", former.Name, replacement.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()[0]))...)
+		return err
+	})
+	return replacement
+}
+
 // replacePausedReplica upgrades two replicas of previous, and replaces the third while it is paused. Only c.Replicas[0] and former then run.
 func replacePausedReplica(t *testing.T, previous release, replacementPrefix []string) (c *cluster.Cluster, former *cluster.Replica) {
 	c = previous.startCluster(t, cluster.Options{})
@@ -46,11 +56,7 @@ func replacePausedReplica(t *testing.T, previous release, replacementPrefix []st
 	upgradeReplicas(c.Replicas[:2]...)
 	former.WaitUntilReady()
 	former.Pause()
-	replacement := c.AddReplica(former.Name)
-	cluster.WaitUntil(t, "the member has its new address", func() error {
-		_, err := cluster.RunQuorate(slices.Concat([]string{"member", "update", former.Name, replacement.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()[0]))...)
-		return err
-	})
+	replacement := moveMember(t, c, former)
 	replacement.CommandPrefix = replacementPrefix
 	c.StartAll()
 	// A peer learns of a completed catch-up with the next shared verifications, which each new connection carries.
@@ -81,6 +87,44 @@ func TestReplacedProcessOfEarlierReleaseCountsTowardNoMajority(t *testing.T) {
 				former.Kill()
 				c.Replicas[2].Start()
 				c.WaitUntilReady()
+			})
+		}
+	})
+}
+
+// No upgraded peer has seen the former process, or a catch-up of its replacement.
+func TestUnseenProcessOfEarlierReleaseCountsTowardNoMajority(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, previous release) {
+		for name, isUnanimous := range map[string]bool{"replaced before the upgrade": false, "replaced in a unanimous election": true} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				c := previous.startCluster(t, cluster.Options{})
+				peer, other, former := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+				former.Pause()
+				replacement := moveMember(t, c, former)
+				// The restarts close the connections on which the former process could still receive entries.
+				for _, replica := range []*cluster.Replica{peer, other} {
+					replica.Stop()
+					if isUnanimous {
+						replica.CommandPrefix, replacement.CommandPrefix = nil, nil
+						replica.RemoveWitness()
+					}
+				}
+				c.StartAll()
+				upgradeReplicas(replacement, other, peer)
+				// Each new connection carries the saved verifications.
+				upgradeReplicas(peer)
+				replacement.Kill()
+				other.Kill()
+				former.Resume()
+				requireNoCommit(t, peer)
+				former.Kill()
+				former.Start()
+				requireNoCommit(t, peer)
+				former.Kill()
+				replacement.CommandPrefix = previous.getCommandPrefix(t)
+				replacement.Start()
+				cluster.WaitUntil(t, "the replacement counts after a rollback", func() error { return putWithTimeout(t, peer, 5*time.Second) })
 			})
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/transport/reactor"
 )
@@ -15,6 +16,8 @@ type connection struct {
 	stream reactor.Conn
 	socket socket
 	remote hello
+	// isQuarantined is described in quarantine.go.
+	isQuarantined atomic.Bool
 
 	// ctx ends when the connection is closed. Its cause is the first reason.
 	ctx    context.Context

@@ -191,6 +191,7 @@ func (l *link) attachConnection(c *connection, direction direction) {
 	if err := c.socket.attachConn(c.ctx, &c.stream); err != nil {
 		c.cancel(err)
 	}
+	l.transport.quarantineIfSuperseded(c)
 	l.transport.disconnectOtherProcesses(l.id, c.remote.ProcessID)
 	l.isDownReportPending.Store(true)
 	l.updateConnections(func() {

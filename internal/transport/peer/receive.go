@@ -19,6 +19,8 @@ type receiver struct {
 	from       raft.MemberID
 	connection *connection
 	reader     frameReader
+	// quarantineTimeout starts the timer of closeIfQuarantined.
+	quarantineTimeout sync.Once
 }
 
 // receiverSet lets one goroutine read all peers, so that a frame reaches the consensus core without a hand-off.
@@ -84,12 +86,12 @@ func (t *Transport) readFrames(r *receiver) {
 		case err != nil:
 			c.cancel(err)
 		case kind == kindData:
-			t.handler.ReceiveFrame(r.from, payload)
+			t.deliverFrame(r, payload)
 		case kind == kindCompressedData:
 			if payload, err = decompressPayload(payload, maxFrameBytes); err != nil {
 				c.cancel(err)
 			} else {
-				t.handler.ReceiveFrame(r.from, payload)
+				t.deliverFrame(r, payload)
 			}
 		case kind == kindRemoved:
 			// The first release sends no evidence, but refuses the next connection with it.

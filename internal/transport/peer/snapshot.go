@@ -70,6 +70,9 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if l == nil {
 		return fmt.Errorf("member %x is unknown", to)
 	}
+	if active := l.active.Load(); active != nil && active.isQuarantined.Load() {
+		return errQuarantined
+	}
 	c, err := l.connectForSnapshot()
 	if err != nil {
 		return err

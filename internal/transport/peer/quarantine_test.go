@@ -1,0 +1,46 @@
+package peer
+
+import (
+	"testing"
+
+	"quorate/internal/raft"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/testutil"
+)
+
+func encodeMessage(message raft.Message) string { return string(message.AppendEncoded(nil)) }
+
+func TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified(t *testing.T) {
+	t.Parallel()
+	nodes, membership := newNodes(t, 2)
+	local, legacy := nodes[0], nodes[1]
+	local.state.log.Verifications = []raft.Verification{{ID: 2, Term: 1, Index: 10}}
+	legacy.state.log, legacy.state.membership = raft.LogSummary{LastTerm: 1, LastIndex: 9}, membership[1:]
+	legacy.options.Identity = raft.Identity{ClusterID: testClusterID, MemberID: 2, Name: legacy.member.Name, Membership: membership[1:]}
+	legacy.openTransport(t)
+	legacy.processID = 0
+	legacy.Start(legacy)
+	local.startMember(t, testClusterID, membership)
+	heartbeat := encodeMessage(raft.Message{Type: raft.MessageHeartbeat})
+	local.waitForDelivery(t, legacy, heartbeat)
+
+	withheld := encodeMessage(raft.Message{Type: raft.MessageAppend, Entries: []raft.Entry{{Index: 10, Term: 1}}})
+	local.Send(2, []byte(withheld))
+	local.SendInBackground(2, len(withheld), false, func([]byte) [][]byte { return [][]byte{[]byte(withheld)} })
+	results := make(chan error)
+	local.SendSnapshot(2, nil, &snapshot.Snapshot{}, func(err error) { results <- err })
+	snapshotErr := <-results
+	verified := encodeMessage(raft.Message{Type: raft.MessageAppendResponse, IsVerified: true})
+	legacy.Send(1, []byte(verified))
+
+	legacy.waitForDelivery(t, local, encodeMessage(raft.Message{Type: raft.MessageAppendResponse}))
+	local.waitForDelivery(t, legacy, encodeMessage(raft.Message{Type: raft.MessageAppend, Entries: []raft.Entry{{Index: 11, Term: 1}}}))
+	if snapshotErr == nil || legacy.hasFrame(withheld) || local.hasFrame(verified) {
+		t.Fatalf("SendSnapshot returned %v, the entry arrived: %t, the verified message arrived: %t; expected an error and neither",
+			snapshotErr, legacy.hasFrame(withheld), local.hasFrame(verified))
+	}
+	testutil.WaitUntil(t, "a verified message is delivered", func() bool {
+		legacy.Send(1, []byte(verified))
+		return local.hasFrame(verified)
+	})
+}
