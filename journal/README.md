@@ -187,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
+| [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
 | [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
 | [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
 | [silent-json-watchers](silent-json-watchers.md) | JSON watchers went silent |

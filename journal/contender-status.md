@@ -48,4 +48,4 @@ After a compaction both have the same keys, revisions, versions and leases, yet 
 A key without a lease is not marked either: it would block its lock for ever, although the lock has worked without it, and earlier releases have left such keys behind.
 `TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored` shows both cases.
 
-**Test.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten.
+**Tests.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten, and `TestResumedLeaderOfEarlierReleaseKeepsElection` with the processes of each release.

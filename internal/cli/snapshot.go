@@ -145,7 +145,7 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 }
 
 func addRevisionFlag(command *cobra.Command, revision *int64) {
-	command.Flags().Int64Var(revision, "revision", 0, "first revision; it must exceed every fencing token ever issued (default: derived from the clock)")
+	command.Flags().Int64Var(revision, "revision", 0, "continue above this revision, which must exceed every revision of the former cluster (default: derived from the clock)")
 }
 
 // restoreState checks the flags, calls loadState and writes its result.
@@ -163,11 +163,9 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	if err != nil {
 		return err
 	}
-	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), Revision: o.revision, KeyCount: machine.GetStore().GetSizes().KeyCount}
-	if result.Revision == 0 {
-		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, time.Now()); err != nil {
-			return err
-		}
+	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), KeyCount: machine.GetStore().GetSizes().KeyCount}
+	if result.Revision, err = backup.ResolveRevision(result.SourceRevision, o.revision, time.Now()); err != nil {
+		return err
 	}
 	identity, err := backup.RestoreState(command.Context(), machine, result.Revision, o.target)
 	if err != nil {

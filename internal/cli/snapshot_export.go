@@ -26,8 +26,8 @@ func newSnapshotExportCommand() *cobra.Command {
 			return fmt.Errorf("ETCD_SNAPSHOT %s exists, expected the path of a new file", arguments[1])
 		}
 		_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
-		if err == nil && revision == 0 {
-			revision, err = backup.ChooseRevision(machine.GetStore().GetRevision(), time.Now())
+		if err == nil {
+			revision, err = backup.ResolveRevision(machine.GetStore().GetRevision(), revision, time.Now())
 		}
 		if err == nil {
 			err = backup.ExportState(command.Context(), machine, revision, arguments[1])

@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -24,6 +28,21 @@ func TestRestoreStartsAboveEarlierRestoreOfOlderBackup(t *testing.T) {
 	if err := json.Unmarshal([]byte(output), &result); err != nil || result.Revision <= earlierRevision {
 		t.Fatalf("restore gave revision %d, %v; expected more than %d", result.Revision, err, earlierRevision)
 	}
+}
+
+func TestRestoreJustAboveLastRevisionEndsResumedWatch(t *testing.T) {
+	t.Parallel()
+	c, backupPath := cluster.Start(t, cluster.Options{ReplicaCount: 1}), filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, "saved", c.RunQuorate, "snapshot", "save", backupPath)
+	nextRevision := putValue(t, c.NewClient(), "key", "lost") + 1
+	client := startFromState(t, "snapshot", "restore", backupPath, "--revision", fmt.Sprint(nextRevision)).NewClient()
+	putValue(t, client, "key2", "")
+	watched := <-client.Watch(testutil.NewContext(t), "key", clientv3.WithPrefix(), clientv3.WithRev(nextRevision))
+	if !errors.Is(watched.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("the resumed watch gave %v and the error %v, expected %v", watched.Events, watched.Err(), rpctypes.ErrCompacted)
+	}
+	requireOutput(t, fmt.Sprint("continues at revision ", nextRevision+1), cluster.RunQuorate,
+		"snapshot", "export", backupPath, backupPath+".db", "--revision", fmt.Sprint(nextRevision))
 }
 
 func TestCopyWithoutHistoryRefusesRevisionOfSource(t *testing.T) {

@@ -57,6 +57,18 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 	return revision, nil
 }
 
+// ResolveRevision returns the first revision for the value of --revision, which is 0 if it is not given.
+// A watcher of the former cluster may resume at requestedRevision, and is told of a compaction only if the first revision is higher.
+func ResolveRevision(savedRevision, requestedRevision int64, now time.Time) (int64, error) {
+	switch {
+	case requestedRevision == 0:
+		return ChooseRevision(savedRevision, now)
+	case requestedRevision > savedRevision && requestedRevision < maxRevision:
+		return requestedRevision + 1, nil
+	}
+	return requestedRevision, nil
+}
+
 // checkRevision allows store's own revision only if hasHistory. Watches and compares would otherwise miss the changes of that revision.
 func checkRevision(store *mvcc.Store, revision int64, hasHistory bool) error {
 	minRevision := store.GetRevision()
