@@ -79,7 +79,7 @@ func (l *Lock) confirmGuard() (int64, error) {
 func (l *Lock) acceptGuard(createRevision int64) error {
 	l.forbidLeaseReuse()
 	l.guardRevision.Store(createRevision)
-	put := clientv3.OpPut(l.Key+layout.CheckMarkerSuffix, "", clientv3.WithLease(l.session.GetLease()))
+	put := clientv3.OpPut(l.Key+layout.CheckMarkerSuffix, l.Key, clientv3.WithLease(l.session.GetLease()))
 	_, _, err := l.session.client.repeatTransaction(l.ctx, clientv3.OpTxn(l.compareKeys(createRevision), []clientv3.Op{put}, nil))
 	return err
 }

@@ -15,6 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// probeWatchID is requested until a server grants it. Quorate and etcd do, and answer creations in order. etcd's grpc-proxy does neither.
+const probeWatchID = 1 << 30
+
 // streamKey identifies the subscriptions that can share a stream.
 type streamKey struct {
 	// A server authorizes all requests of a stream with the token that opened it.
@@ -30,11 +33,13 @@ type sharedStream struct {
 	requests chan streamRequest
 	// subscriptionCount is guarded by the streamMutex of the link. The stream ends when it reaches 0.
 	subscriptionCount int
+	// createdWatchIDs passes the ID of each answered creation to sendRequests, for as long as that waits for them.
+	createdWatchIDs chan int64
 
 	mutex sync.Mutex
 	// receivers is indexed by lease ID or watch ID.
 	receivers map[int64]*subscription
-	// pendingWatches have unanswered creations, which a server answers in order.
+	// pendingWatches have unanswered creations. There is only one unless the server answers them in order.
 	pendingWatches []*subscription
 }
 
@@ -59,7 +64,7 @@ func (l *link) openSubscription(ctx context.Context, key streamKey) *subscriptio
 	defer l.streamMutex.Unlock()
 	stream := l.sharedStreams[key]
 	if stream == nil || stream.ctx.Err() != nil {
-		stream = &sharedStream{requests: make(chan streamRequest), receivers: map[int64]*subscription{}}
+		stream = &sharedStream{requests: make(chan streamRequest), createdWatchIDs: make(chan int64, 1), receivers: map[int64]*subscription{}}
 		stream.ctx, stream.cancel = context.WithCancelCause(metadata.NewOutgoingContext(context.Background(), callMetadata))
 		l.sharedStreams[key] = stream
 		go func() { stream.cancel(stream.runCall(l, key.method)) }()
@@ -133,22 +138,43 @@ func (s *sharedStream) runCall(l *link, method string) error {
 }
 
 func (s *sharedStream) sendRequests(call grpc.ClientStream) {
-	for {
+	for isOrdered := false; ; {
+		var request streamRequest
 		select {
 		case <-s.ctx.Done():
 			return
-		case request := <-s.requests:
-			s.mutex.Lock()
-			if renewal, isRenewal := request.message.(*etcdserverpb.LeaseKeepAliveRequest); isRenewal {
-				s.receivers[renewal.ID] = request.sender
-			} else if request.sender != nil {
-				s.pendingWatches = append(s.pendingWatches, request.sender)
+		case request = <-s.requests:
+		}
+		creation := s.addReceiver(request)
+		isProbe := creation != nil && !isOrdered
+		if isProbe {
+			creation.WatchId = probeWatchID
+		}
+		// RecvMsg reports the cause of a failed SendMsg.
+		if _ = call.SendMsg(request.message); isProbe {
+			select {
+			case <-s.ctx.Done():
+				return
+			case watchID := <-s.createdWatchIDs:
+				isOrdered = watchID == probeWatchID
 			}
-			s.mutex.Unlock()
-			// RecvMsg reports the cause of a failed SendMsg.
-			_ = call.SendMsg(request.message)
 		}
 	}
+}
+
+// addReceiver records who expects the response to request. It returns the creation in request, or nil.
+func (s *sharedStream) addReceiver(request streamRequest) (creation *etcdserverpb.WatchCreateRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch message := request.message.(type) {
+	case *etcdserverpb.LeaseKeepAliveRequest:
+		s.receivers[message.ID] = request.sender
+	case *etcdserverpb.WatchRequest:
+		if creation = message.GetCreateRequest(); creation != nil {
+			s.pendingWatches = append(s.pendingWatches, request.sender)
+		}
+	}
+	return creation
 }
 
 // findReceiver returns the subscription that expects message, or nil.
@@ -162,6 +188,10 @@ func (s *sharedStream) findReceiver(message any) (receiver *subscription) {
 	case *etcdserverpb.WatchResponse:
 		if !response.Created || len(s.pendingWatches) == 0 {
 			return s.receivers[response.WatchId]
+		}
+		select {
+		case s.createdWatchIDs <- response.WatchId:
+		default:
 		}
 		if receiver, s.pendingWatches = s.pendingWatches[0], s.pendingWatches[1:]; !response.Canceled {
 			s.receivers[response.WatchId] = receiver

@@ -146,7 +146,6 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 	}
 	for isCreated := false; ; {
 		response, err := receiveNext()
-		w.observedRevision = max(w.observedRevision, response.GetHeader().GetRevision())
 		switch {
 		case errors.Is(err, io.EOF):
 			return status.Error(codes.Unavailable, "the endpoint ended the watch stream")
@@ -163,6 +162,8 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 			isCreated = response.Created
 			continue
 		}
+		// The header of `created` can repeat the requested revision, which may be in the future.
+		w.observedRevision = max(w.observedRevision, response.GetHeader().GetRevision())
 		recordResponse()
 		select {
 		case responseSignal <- struct{}{}:

@@ -212,5 +212,6 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
 | [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
 | [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
+| [watch-creation-order](watch-creation-order.md) | Locks watched each other's keys through etcd's grpc-proxy |
 | [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
 | [write-order](write-order.md) | A timed-out write overwrote a later one |

@@ -20,3 +20,6 @@ At first the holder's own key served for that. Another tester showed that a `Pro
 A write that is fenced only by `--lock-key` and `--fencing-token`, or by a transaction of the user's own, fails only once the holder has noticed the try-lock and deleted its key.
 
 **Tests.** `TestLibraryExcludesTryLockAfterDeletionOfName`, `TestFencedPutAfterDeletionOfName`, `test_lock_excludes_try_lock_after_deletion_of_name`.
+
+**Two regressions of the check marker,** found by a tester. `put --lock-key` read it, and so was denied to a user who may read only the lock's key; only the fence of an enclosing `lock` reads it now (`TestExplicitFenceNeedsPermissionOnlyForItsKey`).
+`quorate locks` listed it as a lock (`TestLockListingOmitsCheckMarker`).

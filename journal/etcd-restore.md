@@ -10,6 +10,9 @@
 
 **Cost.** One read when a watch resumes on a server that lags.
 
+**A regression,** found by a tester: the header of `created` counted as observed, but a replica repeats the requested revision there. A watch that started in the future then reported a restore when it moved to `0f4185e`.
+Only events and progress notices count now (`TestFutureWatchResumesWithoutReportingRestore`).
+
 **Open.** If the revision has caught up before the client reconnects, the ID and the revision are those of an ordinary restart. Only reading all keys after every reconnection would show a cache the difference, and a watch has no state to compare.
 Locks and sessions do not make this check. The manual gives the restore flags.
 

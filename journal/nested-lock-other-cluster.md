@@ -6,11 +6,14 @@
 
 **Cause.** The write compared the locks of the innermost lock's cluster, not those of the cluster that received it.
 
-**Fix.** The failed transaction's header names the cluster. If an enclosing lock belongs to it, the write is sent again with the fences of that cluster.
-If none does, as after a restore, the write is still refused.
+**Fix.** If the fences name several clusters, an empty transaction finds out which one receives the write, and only its fences are compared.
+If it has none, as after a restore, the write is still refused.
+
+**Failed attempt.** The cluster was first taken from the failed write's header. A tester showed that the write is then denied unless its user may read the other cluster's lock keys too.
 
 **Cost.** One more transaction in that case.
 
-**Test.** clients: `WriteToClusterOfOuterLockIsFencedByThatLock`.
+**Test.** clients: `WriteToClusterOfOuterLockIsFencedByThatLock`, `FenceOfOtherClusterNeedsNoPermission`.
 
 **A related bug,** found by reading: a `--lock-key` of another lock replaced the fences of the enclosing `lock` commands. It now adds to them (`TestExplicitFenceKeepsEnclosingFence`).
+A tester then found that the `--lock-key` of an outer lock still dropped the inner ones, so a stale put overwrote the next holder's data. All now apply (`TestFenceOfOuterLockKeepsInnerFence`).

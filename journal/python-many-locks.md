@@ -11,7 +11,7 @@
 `close` refuses later sessions and has one deadline. A timeout above 10^9 s means none.
 
 **A failed attempt.** At first each creation of a watch waited for the previous answer. After a reconnection with a round trip of 30 ms, the last of 300 locks noticed its loss 17 s late.
-A second tester found that. The creations are now sent at once, and matched to their answers by order (`test_watches_of_locks_are_created_without_round_trips`).
+A second tester found that. After [the first](watch-creation-order.md), the creations are now sent at once, and matched to their answers by order (`test_watches_of_locks_are_created_after_one_round_trip`).
 
 **Cost.** Renewals are sent in batches, at 18 to 20% of the TTL.
 

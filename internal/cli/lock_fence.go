@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,6 +46,14 @@ func (f fence) listComparisons() []clientv3.Cmp {
 	return comparisons
 }
 
+// listMarkerReads returns nothing for a lock that only flags name, whose writer may be permitted to read Key alone.
+func (f fence) listMarkerReads() []clientv3.Op {
+	if f.CheckedRevision == 0 {
+		return nil
+	}
+	return []clientv3.Op{clientv3.OpGet(string(f.Key) + layout.CheckMarkerSuffix)}
+}
+
 func readInheritedFences() (fences []fence, err error) {
 	if value := os.Getenv(fencesVariable); value != "" {
 		if err := json.Unmarshal([]byte(value), &fences); err != nil {
@@ -83,7 +90,7 @@ func confirmHolder(ctx context.Context, holder *client.Lock) (*clientv3.TxnRespo
 	return holder.Commit(holderCtx)
 }
 
-// listFences returns the fence of --lock-key and --fencing-token, after those of the `lock` commands that enclose that lock.
+// listFences returns the fence of --lock-key and --fencing-token, and those of all enclosing `lock` commands.
 func listFences(lockKey string, token int64) ([]fence, error) {
 	if (lockKey != "") != (token > 0) {
 		return nil, errors.New("--lock-key and a positive --fencing-token must be given together")
@@ -92,16 +99,28 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 		return nil, nil
 	}
 	fences, err := readInheritedFences()
-	if index := slices.IndexFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }); index >= 0 {
-		return fences[:index+1], nil
+	if slices.ContainsFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }) {
+		return fences, nil
 	}
 	return append(fences, fence{Key: []byte(lockKey), Token: token}), err
 }
 
-// selectFences returns the fences of one cluster, because a transaction cannot compare the keys of another.
-// A fence that only flags name has no ClusterID, and applies in every cluster.
-func selectFences(fences []fence, clusterID uint64) []fence {
-	return slices.DeleteFunc(slices.Clone(fences), func(held fence) bool { return held.ClusterID != clusterID && held.ClusterID != 0 })
+// selectFences returns the fences of the cluster of store, because a transaction cannot compare the keys of another.
+// A fence that only flags name has no ClusterID, and applies in every cluster. If none applies, all are returned, and fail.
+func selectFences(ctx context.Context, store *client.Client, fences []fence) ([]fence, error) {
+	if !slices.ContainsFunc(fences, func(held fence) bool { return held.ClusterID != fences[0].ClusterID }) {
+		return fences, nil
+	}
+	// An empty transaction needs no permission.
+	response, err := store.Txn(ctx).Commit()
+	if err != nil {
+		return nil, err
+	}
+	isForeign := func(held fence) bool { return held.ClusterID != response.Header.ClusterId && held.ClusterID != 0 }
+	if selected := slices.DeleteFunc(slices.Clone(fences), isForeign); len(selected) > 0 {
+		return selected, nil
+	}
+	return fences, nil
 }
 
 // commitFenced applies operation if comparisons hold, and those of allFences that belong to the cluster of store.
@@ -109,26 +128,19 @@ func selectFences(fences []fence, clusterID uint64) []fence {
 func commitFenced(
 	ctx context.Context, store *client.Client, allFences []fence, comparisons []clientv3.Cmp, operation clientv3.Op, reads []clientv3.Op,
 ) (*clientv3.TxnResponse, error) {
-	// Until a response names the cluster, it is taken to be that of the innermost `lock` command.
-	var clusterID uint64
-	for _, held := range allFences {
-		clusterID = cmp.Or(held.ClusterID, clusterID)
+	fences, err := selectFences(ctx, store, allFences)
+	if err != nil {
+		return nil, err
 	}
-	fences := selectFences(allFences, clusterID)
 	for {
 		allComparisons, allReads := slices.Clone(comparisons), slices.Clone(reads)
 		for _, held := range fences {
 			allComparisons = append(allComparisons, held.listComparisons()...)
-			readMarker := clientv3.OpGet(string(held.Key) + layout.CheckMarkerSuffix)
-			allReads = append(allReads, clientv3.OpGet(string(held.Key)), clientv3.OpTxn(held.listComparisons(), nil, []clientv3.Op{readMarker}))
+			allReads = append(allReads, clientv3.OpGet(string(held.Key)), clientv3.OpTxn(held.listComparisons(), nil, held.listMarkerReads()))
 		}
 		response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
 		if err != nil || response.Succeeded {
 			return response, err
-		}
-		if selected := selectFences(allFences, response.Header.ClusterId); len(selected) > 0 && selected[0].ClusterID != fences[0].ClusterID {
-			fences = selected
-			continue
 		}
 		unguarded, err := updateFences(fences, response.Responses[len(reads):])
 		if err != nil || unguarded == nil {

@@ -22,7 +22,7 @@ class StreamServer:
     def __init__(self, deployment: Deployment) -> None:
         self.store_revision, self.watch_revision, self.range_count = 1, 1, 0
         self.has_more = self.truncates_stream = False
-        self.answers_watches, self.watch_request_count = True, 0
+        self.answers_only_first_watch, self.watch_request_count = False, 0
         methods = {
             "Range": grpc.unary_unary_rpc_method_handler(self._answer_read, pb.RangeRequest.FromString),
             "AuthStatus": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
@@ -44,12 +44,15 @@ class StreamServer:
     def _answer_watch(self, requests: Iterator[pb.WatchRequest], context: grpc.ServicerContext) -> Iterator[bytes]:
         for request in requests:
             self.watch_request_count += 1
-            if not self.answers_watches:
+            if self.answers_only_first_watch and self.watch_request_count > 1:
                 continue
             if self.truncates_stream:
                 self.truncates_stream = False
                 context.abort(grpc.StatusCode.INTERNAL, "unexpected EOF")
-            yield pb.WatchResponse(header=pb.Header(revision=self.watch_revision), created=request.HasField("creation")).SerializeToString()
+            header = pb.Header(revision=self.watch_revision)
+            yield pb.WatchResponse(
+                header=header, created=request.HasField("creation"), watch_id=request.creation.watch_id
+            ).SerializeToString()
 
 
 def test_lagging_cache_is_not_current(deployment: Deployment) -> None:
@@ -152,9 +155,9 @@ def test_client_reaches_every_address_of_host_name(deployment: Deployment, monke
         assert client.get_key("key") is None
 
 
-def test_watches_of_locks_are_created_without_round_trips(deployment: Deployment) -> None:
+def test_watches_of_locks_are_created_after_one_round_trip(deployment: Deployment) -> None:
     server = StreamServer(deployment)
-    server.answers_watches = False
+    server.answers_only_first_watch = True
     with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
         watcher = KeyWatcher(client._connection, client._context)
         for index in range(10):

@@ -242,3 +242,37 @@ func TestKnownIssueEtcdRestoreWithSameIDAndHigherRevisionIsUndetected(t *testing
 	testutil.ExpectFailure(t)
 	requireRestoreIsDetected(t, 101, 5*time.Second)
 }
+
+// futureWatchServer is at revision 1. Its first stream repeats the requested revision in `created`, as a replica does, and ends.
+// Later ones report revision 1 there, as etcd and 0f4185e do, and then reach the requested revision.
+type futureWatchServer struct {
+	laggingServer
+	streamCount atomic.Int64
+}
+
+func (s *futureWatchServer) Watch(stream etcdserverpb.Watch_WatchServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	requested := &etcdserverpb.ResponseHeader{Revision: request.GetCreateRequest().StartRevision - 1}
+	if s.streamCount.Add(1) == 1 {
+		return stream.Send(&etcdserverpb.WatchResponse{Header: requested, Created: true})
+	}
+	return errors.Join(stream.Send(&etcdserverpb.WatchResponse{Header: &etcdserverpb.ResponseHeader{Revision: 1}, Created: true}),
+		stream.Send(&etcdserverpb.WatchResponse{Header: requested}))
+}
+
+func TestFutureWatchResumesWithoutReportingRestore(t *testing.T) {
+	t.Parallel()
+	service := &futureWatchServer{}
+	service.storeRevision.Store(1)
+	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+		server := grpc.NewServer()
+		etcdserverpb.RegisterKVServer(server, service)
+		etcdserverpb.RegisterWatchServer(server, service)
+		return server
+	})
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}})
+	requireErrorIs(t, store.Watch(testutil.NewContext(t), "key", "", 100, func([]*mvccpb.Event, int64) error { return io.ErrClosedPipe }), io.ErrClosedPipe)
+}

@@ -78,7 +78,7 @@ func groupKeys(keyValues []*mvccpb.KeyValue) []State {
 			queues[name] = append(queues[name], keyValue)
 		case layout.IsWaitMarker(keyValue):
 			isWaiting[string(keyValue.Value)] = true
-		case keyValue.Lease != 0 && !layout.IsGuard(keyValue):
+		case keyValue.Lease != 0 && !layout.IsGuard(keyValue) && !layout.IsCheckMarker(keyValue):
 			singleKeys[layout.Name(keyValue.Key)] = keyValue
 		}
 	}

@@ -20,6 +20,8 @@ from .errors import ClosedError, QuorateError, RequestError
 _WATCH_DELAY = 0.1
 # etcd's default limit of operations per transaction.
 _KEYS_PER_READ = 128
+# It is requested until a server grants it. Quorate and etcd do, and answer creations in order. etcd's grpc-proxy does neither.
+_PROBE_WATCH_ID = 1 << 30
 
 
 @dataclasses.dataclass(eq=False)
@@ -43,11 +45,15 @@ class _Stream:
         self.context = context
         #: The watches to create, the IDs to cancel, and None at the end.
         self.requests: queue.SimpleQueue[KeyWatch | int | None] = queue.SimpleQueue()
-        #: The watches whose creations are unanswered. A server answers them in order.
+        #: The watches whose creations are unanswered. There is only one unless is_ordered.
         self.requested_watches: collections.deque[KeyWatch] = collections.deque()
+        self.is_ordered = False
+        #: Set when a creation is answered, and at the end.
+        self.creation_answered = threading.Event()
         self.watches: dict[int, KeyWatch] = {}
         self.watch_ids: dict[KeyWatch, int] = {}
         context.add_callback(lambda _: self.requests.put(None))
+        context.add_callback(lambda _: self.creation_answered.set())
 
 
 class KeyWatcher:
@@ -138,8 +144,13 @@ class KeyWatcher:
             if isinstance(item, int):
                 yield pb.WatchRequest(cancellation=pb.WatchCancellation(watch_id=item))
             elif item.context.sleep_unless_ended(item.start_time - read_clock()):
+                creation = pb.WatchCreation(key=item.key, start_revision=item.revision + 1, progress_notify=True)
+                creation.watch_id = 0 if stream.is_ordered else _PROBE_WATCH_ID
+                stream.creation_answered.clear()
                 stream.requested_watches.append(item)
-                yield pb.WatchRequest(creation=pb.WatchCreation(key=item.key, start_revision=item.revision + 1, progress_notify=True))
+                yield pb.WatchRequest(creation=creation)
+                if not stream.is_ordered and not stream.context.get_cause():
+                    stream.creation_answered.wait()
 
     def _handle_response(self, stream: _Stream, response: pb.WatchResponse) -> None:
         with self._mutex:
@@ -148,6 +159,9 @@ class KeyWatcher:
                 if response.created and stream.requested_watches
                 else stream.watches.get(response.watch_id)
             )
+            if response.created:
+                stream.is_ordered |= response.watch_id == _PROBE_WATCH_ID
+                stream.creation_answered.set()
             if response.created and not response.canceled:
                 if watch and watch in self._watches:
                     stream.watches[response.watch_id], stream.watch_ids[watch] = watch, response.watch_id

@@ -68,13 +68,18 @@ func IsGuard(keyValue *mvccpb.KeyValue) bool {
 // Nothing else distinguishes it from a contender of etcd's API, which holds the lock as soon as it is the oldest.
 const WaitMarkerSuffix = "/waiting"
 
-// CheckMarkerSuffix follows a holder's key in its check marker, which has the holder's lease and exists only after a deletion of the
+// CheckMarkerSuffix follows a holder's key in its check marker, which is like a wait marker but exists only after a deletion of the
 // key NAME. No try-lock was granted between the holder's token and the marker's mod revision.
 const CheckMarkerSuffix = "/checked"
 
 // IsWaitMarker reports whether keyValue is the wait marker of the contender keyValue.Value.
-func IsWaitMarker(keyValue *mvccpb.KeyValue) bool {
-	key, hasSuffix := bytes.CutSuffix(keyValue.Key, []byte(WaitMarkerSuffix))
+func IsWaitMarker(keyValue *mvccpb.KeyValue) bool { return isMarker(keyValue, WaitMarkerSuffix) }
+
+// IsCheckMarker reports whether keyValue is the check marker of the holder keyValue.Value.
+func IsCheckMarker(keyValue *mvccpb.KeyValue) bool { return isMarker(keyValue, CheckMarkerSuffix) }
+
+func isMarker(keyValue *mvccpb.KeyValue, suffix string) bool {
+	key, hasSuffix := bytes.CutSuffix(keyValue.Key, []byte(suffix))
 	return hasSuffix && bytes.Equal(key, keyValue.Value) && bytes.Equal(key, ParseName(key).FormatKey(keyValue.Lease))
 }
 
