@@ -239,8 +239,11 @@ func (c *forwardedCall) checkAttempt() error {
 	return c.proxy.checkAvailability(c.caller.RequiresLeader)
 }
 
-// RunFlush implements batchrpc.DeferredRead.
-func (c *forwardedCall) RunFlush(flushQueue *rpc.FlushQueue) { c.sendAttempt(flushQueue) }
+// RunFlush implements batchrpc.DeferredRead. No reduction of the reads' window would shorten the wait for writes, so that is not part of their latency.
+func (c *forwardedCall) RunFlush(flushQueue *rpc.FlushQueue) {
+	c.queued.RestartLatency(flushQueue.GetPollTime())
+	c.sendAttempt(flushQueue)
+}
 
 func (c *forwardedCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	switch {

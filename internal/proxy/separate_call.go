@@ -65,7 +65,8 @@ func (c *separateCall) getReservedBytes() int {
 func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	if (c.method == rangeMethod || c.method == readTxnMethod) && c.lane == nil {
 		// The credit follows the slot, for which a call can wait as long as a client likes.
-		c.queued.Class = flow.ClassUnordered
+		// The call has already waited for the earlier writes.
+		c.queued.Class, c.skipsCanceledWrites = flow.ClassUnordered, true
 		c.enterLane(flushQueue, c.proxy.separateReads)
 		return
 	}

@@ -51,6 +51,9 @@ type Request[Owner any] struct {
 	time time.Duration
 }
 
+// RestartLatency makes the latency of a started request count from now. It needs no lock of the Queue.
+func (r *Request[Owner]) RestartLatency(now time.Duration) { r.time = now }
+
 type client[Owner any] struct {
 	id                        uint64
 	weight                    int
