@@ -8,6 +8,11 @@
 
 **Fix.** The closest gaps are merged instead. A read that must be repeated goes to the end of its stream's queue, also on a direct stream.
 
-**Limit.** An unrelated watch that needs a fetch of its own, as for a large value, can still wait behind 4,080 such fetches of its proxy, or 256 at a rack proxy.
+An unrelated watch that needed a fetch of its own, as for a large value, still waited behind 4,080 such fetches of its proxy, or 256 at a rack proxy. All of those start at the deletion's revision, so the loads of one start revision now take at most three quarters of what is left of each limit.
+That left 9 of 20 watches waiting: 1,024 unanswered fetches also withheld the feed's flow-control credit, and so all its later requests. They no longer count towards that.
+
+**Rejected.** Answering such a fetch with "repeat it" needs a pause between the attempts. At 50 ms, one round through a rack proxy would take longer than most deletions.
+
+**Cost.** Watches that all resume at one revision load a quarter fewer pages at a time. A fetch of an unrelated watch that starts at exactly the deletion's revision still waits.
 
 **Tests.** `TestLargeDeleteDelaysNoUnrelatedWatchOfProxy` in `test/watchsim`; `TestMergedGapsContainEveryAddedKey` in `watch`.

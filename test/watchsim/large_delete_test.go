@@ -14,6 +14,7 @@ func TestLargeDeleteDelaysNoUnrelatedWatchOfProxy(t *testing.T) {
 	t.Parallel()
 	t.Run("one proxy", func(t *testing.T) { checkUnrelatedWatches(t, 1, 1000, 1) })
 	t.Run("more fetches than a feed allows", func(t *testing.T) { checkUnrelatedWatches(t, 2, wire.MaxFeedFetchCount+500, 1) })
+	t.Run("events that need fetches too", func(t *testing.T) { checkUnrelatedWatches(t, 2, wire.MaxFeedFetchCount+500, 300<<10) })
 	t.Run("unrelated events that are fetched", func(t *testing.T) { checkUnrelatedWatches(t, 1, 1000, 300<<10) })
 }
 

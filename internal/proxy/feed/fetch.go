@@ -23,6 +23,13 @@ type fetchState struct {
 type fetchQueue struct {
 	unsent    []*fetch
 	sentCount int
+	shares    watch.LoadShares[*fetch]
+}
+
+// endFetch follows the answer to sent, or the end of its connection.
+func (q *fetchQueue) endFetch(sent *fetch) {
+	q.sentCount--
+	q.unsent = append(q.unsent, q.shares.EndLoad(sent.query.From.Revision)...)
 }
 
 type fetch struct {
@@ -80,6 +87,10 @@ func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCou
 			c.completeFetch(flushQueue, next, nil)
 			continue
 		}
+		if q.shares.HoldLoad(query.From.Revision, next, maxSentCount-q.sentCount) {
+			continue
+		}
+		q.shares.StartLoad(query.From.Revision)
 		c.sentFetches, q.sentCount = append(c.sentFetches, next), q.sentCount+1
 		c.sendRequest(flushQueue, &wire.FeedRequest{
 			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From, IsBulk: query.IsBulk,
@@ -99,7 +110,7 @@ func (c *Client) receivePage(flushQueue *rpc.FlushQueue, response *wire.FeedResp
 	// Most pages arrive in order.
 	c.sentFetches[index], c.sentFetches[0] = c.sentFetches[0], nil
 	c.sentFetches = c.sentFetches[1:]
-	c.selectQueue(answered).sentCount--
+	c.selectQueue(answered).endFetch(answered)
 	if watched := c.findRange(answered.query.Selector); watched != nil && received.Next.Revision > c.log.revision {
 		watched.isBehindLog = false
 	}
@@ -125,7 +136,8 @@ func (c *Client) completeFetch(flushQueue *rpc.FlushQueue, completed *fetch, pag
 func (c *Client) requeueFetches() {
 	for _, sent := range c.sentFetches {
 		q := c.selectQueue(sent)
-		q.unsent, q.sentCount = append(q.unsent, sent), 0
+		q.unsent = append(q.unsent, sent)
+		q.endFetch(sent)
 	}
 	c.sentFetches = nil
 }

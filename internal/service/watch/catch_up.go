@@ -37,6 +37,8 @@ type backlog struct {
 	queuedReads, loadedReads queue[*pageRead]
 	// readCount counts the reads that have not ended, and waitCount those that are loading or wait for a retry.
 	readCount, waitCount int
+	// shares has the reads of waitCount as its active loads.
+	shares LoadShares[*pageRead]
 	// transfer, if not nil, excludes all other responses.
 	transfer *transfer
 	// isReady reports whether the backlog is in catchUpState.readyBacklogs.
@@ -55,6 +57,9 @@ type pageRead struct {
 	// reached its lowest lag, of startLag revisions. startTime is 0 for a watcher that has been live.
 	startTime time.Duration
 	startLag  int64
+
+	// waitRevision is the result of getStartRevision while isWaiting.
+	waitRevision int64
 
 	isWaiting, hasEnded, isBulk bool
 	// omitsPrevious applies to the watcher's start revision only.
@@ -82,7 +87,7 @@ func (r *pageRead) startRead() {
 func (r *pageRead) endRead() {
 	s := r.stream
 	if r.isWaiting {
-		s.backlog.waitCount--
+		r.stopWaiting()
 		s.scheduleBacklog()
 	}
 	r.hasEnded, r.page = true, nil
@@ -117,8 +122,8 @@ func (r *pageRead) resumeRead(page *Page) {
 		return
 	}
 	b := r.stream.backlog
-	r.isWaiting, r.page = false, page
-	switch b.waitCount--; {
+	r.stopWaiting()
+	switch r.page = page; {
 	case b.transfer != nil && b.transfer.read == r:
 	case page == nil:
 		// Reads that wait for a large deletion would otherwise keep all loads of the stream.
@@ -151,8 +156,24 @@ func (r *pageRead) readPage(query PageQuery, toRevision int64) *Page {
 }
 
 func (r *pageRead) startWaiting() {
-	r.isWaiting = true
-	r.stream.backlog.waitCount++
+	b := r.stream.backlog
+	r.isWaiting, r.waitRevision = true, r.getStartRevision()
+	b.waitCount++
+	b.shares.StartLoad(r.waitRevision)
+}
+
+func (r *pageRead) stopWaiting() {
+	b := r.stream.backlog
+	r.isWaiting = false
+	b.waitCount--
+	b.queuedReads = append(b.queuedReads, b.shares.EndLoad(r.waitRevision)...)
+}
+
+func (r *pageRead) getStartRevision() int64 {
+	if r.fetch != nil {
+		return r.fetch.From.Revision
+	}
+	return r.watcher.nextRevision
 }
 
 func (r *pageRead) waitForRetry() {
@@ -212,7 +233,9 @@ func (s *stream) advanceBacklog() bool {
 	case len(b.loadedReads) > 0:
 		r = b.loadedReads.popFront()
 	case len(b.queuedReads) > 0 && b.waitCount < maxLoadCount:
-		r = b.queuedReads.popFront()
+		if r = b.queuedReads.popFront(); !r.hasEnded && b.shares.HoldLoad(r.getStartRevision(), r, maxLoadCount-b.waitCount) {
+			return true
+		}
 	default:
 		return false
 	}

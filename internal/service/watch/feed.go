@@ -91,6 +91,15 @@ func (f *feed) startFetch(fetch *wire.FeedRequest) {
 	}
 }
 
+// getFetchBytes returns the part of queuedBytes that withholds no credit. Fetches
+// have a limit of their own, and those that wait for a large deletion would block all later requests.
+func (s *stream) getFetchBytes() int {
+	if s.feed == nil || s.backlog == nil {
+		return 0
+	}
+	return s.backlog.readCount * requestOverheadBytes
+}
+
 func (f *feed) findSession(r *request) Session {
 	if caller, isKnown := f.callers[r.token]; isKnown && r.isKnownCaller {
 		return caller.session

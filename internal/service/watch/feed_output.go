@@ -203,9 +203,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
 	f.sendPage(page, byteCount)
 	r.endRead()
-	if s.addQueuedBytes(-requestOverheadBytes); s.isPaused {
-		s.answerRequests()
-	}
+	s.addQueuedBytes(-requestOverheadBytes)
 }
 
 // updateSuspension leaves a congested link to the fetches of g while the proxy has no use for its live events.

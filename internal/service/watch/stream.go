@@ -351,7 +351,7 @@ func (s *stream) answerRequests() {
 		}
 	}
 	s.answerProgress()
-	if shouldPause := s.queuedBytes > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
+	if shouldPause := s.queuedBytes-s.getFetchBytes() > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
 		s.isPaused = shouldPause
 		s.transport.SetReceivePaused(s.shard.flushQueue, shouldPause)
 	}
