@@ -116,6 +116,7 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 		KeepaliveInterval:     keepaliveInterval,
 		KeepaliveTimeout:      keepaliveTimeout,
 		AcknowledgmentTimeout: acknowledgmentTimeout,
+		PingIntervalBytes:     pingIntervalBytes,
 		HasReadPriority:       true,
 	})
 	if err != nil {

@@ -19,7 +19,9 @@ const (
 	// dataProbeInterval separates the probes that give an idle data link its input.
 	dataProbeInterval = 900 * time.Millisecond
 	// Output extends silenceTimeout by its duration at minForwardedBytesPerSecond, because a load balancer may acknowledge a large request long before it has forwarded it.
+	// That covers at most pingIntervalBytes, after which the upstream receives a PING.
 	minForwardedBytesPerSecond = 100_000
+	pingIntervalBytes          = 64 << 10
 	// A verdict doubles silenceTimeout, up to maxSilenceBackoffLevel times, until silenceBackoffPeriod passes without another.
 	maxSilenceBackoffLevel = 3
 	silenceBackoffPeriod   = time.Minute
@@ -52,7 +54,7 @@ func (m *linkMonitor) recordProgress(progress reactor.TCPProgress, elapsed time.
 		// The path is slow, or acknowledgmentTimeout will end the link.
 		return 0
 	}
-	return m.silenceDuration - time.Duration(progress.AcknowledgedBytes-m.deliveredBytes)*(time.Second/minForwardedBytesPerSecond)
+	return m.silenceDuration - time.Duration(min(progress.AcknowledgedBytes-m.deliveredBytes, pingIntervalBytes))*(time.Second/minForwardedBytesPerSecond)
 }
 
 // silenceBackoff keeps a path that is only slow from restarting its requests forever.

@@ -16,7 +16,7 @@ func TestOnlyUnexplainedSilenceCounts(t *testing.T) {
 	}{
 		"silence":               {reactor.TCPProgress{}, checkCount * maxSilencePerCheck},
 		"slow response":         {reactor.TCPProgress{ReceivedBytes: 1}, 0},
-		"large request":         {reactor.TCPProgress{AcknowledgedBytes: minForwardedBytesPerSecond}, 0},
+		"large request":         {reactor.TCPProgress{AcknowledgedBytes: minForwardedBytesPerSecond}, checkCount*maxSilencePerCheck - pingIntervalBytes*time.Second/minForwardedBytesPerSecond},
 		"unacknowledged output": {reactor.TCPProgress{HasUnacknowledgedOutput: true}, 0},
 	} {
 		monitor, progress, silence := linkMonitor{isProbing: true}, test.increment, time.Duration(0)

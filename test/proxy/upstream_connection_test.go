@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -22,6 +23,19 @@ func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // startObservedRelay forwards connections to target. It drops the responses for which isForwarded returns false.
 func startObservedRelay(t *testing.T, target string, isForwarded func(connectionIndex, byteCount int) bool) (address string) {
+	return startRelay(t, target, func(index int, client, server net.Conn) {
+		go func() { _, _ = io.Copy(server, client) }()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if !isForwarded(index, len(data)) {
+				return len(data), nil
+			}
+			return client.Write(data)
+		}), server)
+	})
+}
+
+// startRelay connects each client to target, and closes both connections when copyData returns.
+func startRelay(t *testing.T, target string, copyData func(connectionIndex int, client, server net.Conn)) (address string) {
 	listener := testutil.RequireResult(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { listener.Close() })
 	forward := func(index int, client net.Conn) {
@@ -31,13 +45,7 @@ func startObservedRelay(t *testing.T, target string, isForwarded func(connection
 			return
 		}
 		defer server.Close()
-		go func() { _, _ = io.Copy(server, client) }()
-		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
-			if !isForwarded(index, len(data)) {
-				return len(data), nil
-			}
-			return client.Write(data)
-		}), server)
+		copyData(index, client, server)
 	}
 	go func() {
 		for index := 0; ; index++ {
@@ -91,10 +99,35 @@ func TestSmallProxyFetchesLargeEventOnce(t *testing.T) {
 
 func TestProxyLeavesSilentDataConnection(t *testing.T) { checkPutOnSilentConnection(t, 0) }
 
-// The proxy cannot tell silence from a relay that is still forwarding the value.
-func TestKnownIssueSilentConnectionStallsLargeWrite(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestProxyLeavesSilentConnectionAfterLargeWrite(t *testing.T) {
 	checkPutOnSilentConnection(t, 1<<20)
+}
+
+// The relay acknowledges the whole put at once, and forwards it for 5 s.
+func TestProxyKeepsConnectionThatForwardsLargeWriteSlowly(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	const bytesPerSecond = 200 << 10
+	address := startRelay(t, c.StartProxy().ClientAddress, func(_ int, client, server net.Conn) {
+		chunks := make(chan []byte, 1<<12)
+		go func() {
+			defer close(chunks)
+			_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+				chunks <- bytes.Clone(data)
+				return len(data), nil
+			}), client)
+		}()
+		go func() { _, _ = io.Copy(client, server) }()
+		for chunk := range chunks {
+			time.Sleep(time.Duration(len(chunk)) * time.Second / bytesPerSecond)
+			_, _ = server.Write(chunk) // The proxy notices a closed connection.
+		}
+	})
+	host := c.StartProxyTo([]string{address})
+	testutil.RequireResult(host.NewClient().Put(newContext(t), "key", strings.Repeat("x", 1<<20)))(t)
+	if strings.Contains(host.ReadLog(), "is silent") {
+		t.Error("the proxy took the connection for silent")
+	}
 }
 
 func checkPutOnSilentConnection(t *testing.T, valueBytes int) {

@@ -39,6 +39,8 @@ type ClientOptions struct {
 	KeepaliveTimeout time.Duration
 	// AcknowledgmentTimeout is the TCP_USER_TIMEOUT. If set, the retransmission timeout is short too. The defaults are those of the kernel.
 	AcknowledgmentTimeout time.Duration
+	// PingIntervalBytes of message data are followed by a PING, so that a large request causes input while it arrives. The default is never.
+	PingIntervalBytes int
 	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
 	HasReadPriority bool
@@ -98,7 +100,7 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 		c.socket.SetAcknowledgmentTimeout(options.AcknowledgmentTimeout)
 		c.socket.ShortenRetransmissionTimeout()
 	}
-	c.done = make(chan struct{})
+	c.done, c.progressPings.intervalBytes = make(chan struct{}), options.PingIntervalBytes
 	c.requestEncoder.initializeEncoder(scheme, authority)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

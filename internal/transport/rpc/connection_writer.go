@@ -68,6 +68,7 @@ type writerState struct {
 
 	heldProbeTime      time.Duration
 	bytesSinceProbeAck int
+	progressPings      progressPings
 }
 
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.
@@ -87,7 +88,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
 	c.progressBytes += byteCount
-	c.output.AppendData(s.id, data[:byteCount])
+	c.progressPings.appendData(&c.output, s.id, data[:byteCount])
 	s.countBytesLocked(byteCount)
 	return byteCount
 }
