@@ -14,10 +14,16 @@ It also sets a flag in the former file. A replaced or draining process that find
 
 **Failed attempt.** The first version honored the flag after any connection to the control socket. A proxy whose socket file had been deleted and created by another then refused the writes of its clients for good.
 
-**What remains.** An earlier release leaves no file, and a new container sees one only beside a Unix socket on a shared tmpfs. The next process then has nothing that a forger lacks, so only the fence per user applies: `TestKnownIssueReadPrecedesWriteOfKilledProxyWithoutSessionFile`.
+**Without a file.** An earlier release leaves none, and a new container sees one only beside a Unix socket on a shared tmpfs. Only the fence per user applies then, and only a write raised it.
+Each user's first read now follows a numbered revocation of lease 0, which every release applies as a write and answers with "lease not found". An empty Txn is refused before the log.
+A process cannot tell whether it had a predecessor, so it always does this. Asking the replicas first was rejected: it needs a new call, which earlier releases lack.
+
+**What is impossible.** Without a file, the new process has only its name and its clients' credentials. Any user on that machine can compute the name, and send the same bytes with their own credentials.
+If those bytes stopped the writes of other users in the former session, that user could stop them in a running proxy's session as often as they liked. So a user who has not yet used the new process keeps their delayed writes: `TestKnownIssueReadPrecedesOtherUsersWriteWithoutSessionFile`.
+Waiting for the former session to expire would take 10 minutes, and for ever beside another container with the same address.
 
 **Delays of `--replace`.** The successor accepted no connection until the predecessor's writes had settled, for up to 20 s, which could cost leases. To shorten that, the predecessor refused the write of a slow client after 1 s. The successor now accepts after 250 ms, and holds only reads and writes, so a slow client has its usual time.
 
-**Cost.** One page of tmpfs per listen address, which stays until a reboot, and a few atomic stores per write. The first serializable read after a restart takes a barrier. A frozen client with an unconfirmed write delays the reads and writes of a replacement by 3 s instead of 1 s.
+**Cost.** One page of tmpfs per listen address, which stays until a reboot, and a few atomic stores per write. The first serializable read after a restart takes a barrier. Each user's first read waits for one commit, the first of all for two, and a proxy that only reads has a session for 10 minutes. A frozen client with an unconfirmed write delays the reads and writes of a replacement by 3 s instead of 1 s.
 
-**Tests.** `TestDelayedWriteDoesNotFollowOtherUsersWriteAfterRestart`, `TestReadDoesNotPrecedeWriteOfReplacedProxyWithoutUpstream`, `TestReadDoesNotPrecedeWriteOfKilledProxy`, `TestNextProcessUsesUpNumbersOfPendingWrites`, `TestNextProcessWaitsOnlyForPendingUnnumberedWrite`, `TestEveryWriterOfRunStopsSessionOfFormerName`, `TestReplacedProxyWithdrawsKeyOfCanceledLockCall`, `TestProxyWhoseSocketFileWasReplacedStillWrites`, `TestSuccessorRenewsLeaseWhileWriteOfPredecessorIsDelayed`, `TestReplacementWaitsForWriteOfSlowClient`.
+**Tests.** `TestDelayedWriteDoesNotFollowOtherUsersWriteAfterRestart`, `TestReadDoesNotPrecedeWriteOfReplacedProxyWithoutUpstream`, `TestReadDoesNotPrecedeWriteOfKilledProxy`, `TestReadDoesNotPrecedeWriteOfKilledProxyWithoutSessionFile`, `TestNextProcessUsesUpNumbersOfPendingWrites`, `TestNextProcessWaitsOnlyForPendingUnnumberedWrite`, `TestEveryWriterOfRunStopsSessionOfFormerName`, `TestReplacedProxyWithdrawsKeyOfCanceledLockCall`, `TestProxyWhoseSocketFileWasReplacedStillWrites`, `TestSuccessorRenewsLeaseWhileWriteOfPredecessorIsDelayed`, `TestReplacementWaitsForWriteOfSlowClient`.

@@ -217,7 +217,7 @@ func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
 		c.failCall(flushQueue, err)
 	case c.isWrite:
 		session.StartWrite(flushQueue, c.GetRequest(), c)
-	case c.proxy.changes.holdCall(c):
+	case c.proxy.changes.holdCall(c), c.proxy.readFences.holdRead(flushQueue, c):
 	case !session.DeferRead(c):
 		c.sendAttempt(flushQueue)
 	}

@@ -91,6 +91,8 @@ type Proxy struct {
 	keepAlives    keepAliveStreams
 	locks         *lock.Service
 	watches       *feed.Client
+	// readFences is nil unless Serve runs the proxy.
+	readFences *readFences
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
 	// successorCount is positive while the listeners are offered or closed. A proxy whose socket file was deleted and created again keeps its clients.

@@ -78,6 +78,7 @@ func Serve(ctx context.Context, config Config) error {
 	router := rpc.NewRouter()
 	p := New(proxyCtx, router, config.Options)
 	p.session.AwaitPredecessor()
+	p.readFences = newReadFences()
 	router.SetOutputBudget(p.options.OutputBudget)
 	router.SetClusterID(func() uint64 { return p.status.Load().Header.ClusterID })
 	gateway.RegisterHealth(router, p.CheckReady)

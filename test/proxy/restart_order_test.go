@@ -16,18 +16,23 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestDelayedWriteDoesNotFollowOtherUsersWriteAfterRestart(t *testing.T) {
-	t.Parallel()
-	c, ctx, key := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t), []byte("key")
-	direct := c.NewClient()
+// enableTwoUsers enables auth with the users "root" and "other". logIn returns a context with a new token.
+func enableTwoUsers(t *testing.T, c *cluster.Cluster) (logIn func(user string) context.Context) {
+	direct, ctx := c.NewClient(), newContext(t)
 	for _, user := range []string{"root", "other"} {
 		testutil.RequireResult(direct.UserAdd(ctx, user, "password"))(t)
 		testutil.RequireResult(direct.UserGrantRole(ctx, user, "root"))(t)
 	}
 	testutil.RequireResult(direct.AuthEnable(ctx))(t)
-	logIn := func(user string) context.Context {
+	return func(user string) context.Context {
 		return metadata.AppendToOutgoingContext(ctx, "token", testutil.RequireResult(direct.Authenticate(ctx, user, "password"))(t).Token)
 	}
+}
+
+func TestDelayedWriteDoesNotFollowOtherUsersWriteAfterRestart(t *testing.T) {
+	t.Parallel()
+	c, key := cluster.Start(t, cluster.Options{ReplicaCount: 1}), []byte("key")
+	logIn := enableTwoUsers(t, c)
 	rootCtx, otherCtx, relay := logIn("root"), logIn("other"), startDelayingRelay(t, c.StartProxy().ClientAddress)
 	host := c.StartProxyTo([]string{relay.address})
 	former := pb.NewKVClient(dialWithoutRetries(t, host.ClientAddress))
@@ -69,19 +74,31 @@ func TestReadDoesNotPrecedeWriteOfReplacedProxyWithoutUpstream(t *testing.T) {
 
 func TestReadDoesNotPrecedeWriteOfKilledProxy(t *testing.T) {
 	t.Parallel()
-	checkReadAfterKill(t, true)
+	checkReadAfterKill(t, true, "")
+	checkReadAfterKill(t, true, "root")
 }
 
 // An earlier release leaves no session file, and a new container does not see one in /dev/shm.
-func TestKnownIssueReadPrecedesWriteOfKilledProxyWithoutSessionFile(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestReadDoesNotPrecedeWriteOfKilledProxyWithoutSessionFile(t *testing.T) {
 	t.Parallel()
-	checkReadAfterKill(t, false)
+	checkReadAfterKill(t, false, "")
+	checkReadAfterKill(t, false, "other")
 }
 
-// checkReadAfterKill kills the second process too, before it has reached an upstream.
-func checkReadAfterKill(t *testing.T, hasSessionFile bool) {
+func TestKnownIssueReadPrecedesOtherUsersWriteWithoutSessionFile(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	checkReadAfterKill(t, false, "root")
+}
+
+// checkReadAfterKill kills the second process too, before it has reached an upstream. Unless readerName is "", auth is enabled and "other" writes.
+func checkReadAfterKill(t *testing.T, hasSessionFile bool, readerName string) {
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	writerCtx, readerCtx, rootCtx := ctx, ctx, ctx
+	if readerName != "" {
+		logIn := enableTwoUsers(t, c)
+		writerCtx, readerCtx, rootCtx = logIn("other"), logIn(readerName), logIn("root")
+	}
 	rack, address := c.StartProxy(), "unix:"+testutil.MakeMemoryDirectory(t)+"/socket"
 	relay := startDelayingRelay(t, rack.ClientAddress)
 	startHost := func(endpoint string) (*cluster.Process, pb.KVClient) {
@@ -91,7 +108,7 @@ func checkReadAfterKill(t *testing.T, hasSessionFile bool) {
 		return host, pb.NewKVClient(dialWithoutRetries(t, address))
 	}
 	host, kv := startHost(relay.address)
-	go func() { _, _ = kv.Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(delayMarker)}) }()
+	go func() { _, _ = kv.Put(writerCtx, &pb.PutRequest{Key: []byte("key"), Value: []byte(delayMarker)}) }()
 	continuePut := <-relay.delays
 	host.Kill()
 	if !hasSessionFile {
@@ -103,8 +120,10 @@ func checkReadAfterKill(t *testing.T, hasSessionFile bool) {
 	host.Kill()
 	rack.Resume()
 	_, restarted := startHost(c.Replicas[0].ClientAddress)
+	// The new session is thus not that of the writer.
+	testutil.RequireResult(restarted.Range(rootCtx, &pb.RangeRequest{Key: []byte("unrelated")}))(t)
 	countKeys := func() int64 {
-		return testutil.RequireResult(restarted.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t).Count
+		return testutil.RequireResult(restarted.Range(readerCtx, &pb.RangeRequest{Key: []byte("key")}))(t).Count
 	}
 	firstCount := countKeys()
 	continuePut()

@@ -83,6 +83,12 @@ func decodeToken(token string) (claims Claims, content, signature []byte) {
 	return Claims{Identity: identity, Expiry: time.Duration(binary.BigEndian.Uint64(content[9:]))}, content, signature
 }
 
+// PeekUserName returns the unverified name in token, or "" if token is malformed.
+func PeekUserName(token string) string {
+	claims, _, _ := decodeToken(token)
+	return claims.Identity.Name
+}
+
 // TokenVerifier caches the claims of tokens whose signature was valid. The zero
 // value is ready for use, and it is safe for concurrent use.
 type TokenVerifier struct {
