@@ -38,9 +38,8 @@ Open: separate responses use no window, and share a connection with the writes o
 ## The remaining late calls
 
 Of 1,500 seeds from 4100000, none needed the allowance for a displaced outcome, so it was removed. One each needs the allowances for packet loss (3.6 s) and for restores (3.1 s).
-They stay, and `TestKnownIssueCallExceedsLatencyBoundUnderLossOrRestores` is their strict form.
 
-Three fail with 3.1 to 3.2 s (`TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`). Their round trip has risen to over 100 ms, which the window takes for a queue until a drain, up to 6.5 s later.
+Three failed with 3.1 to 3.2 s. Their round trip has risen to over 100 ms, which the window takes for a queue until a drain, up to 6.5 s later.
 Meanwhile it holds only the former rate, so a burst or a stall leaves a backlog that never shrinks. No attempt was kept:
 
 | Attempt, while nothing is refused | Result |
@@ -49,3 +48,14 @@ Meanwhile it holds only the former rate, so a burst or a stall leaves a backlog 
 | No reduction below 200 ms | Two seeds still fail |
 | A target latency of 200 ms | All three pass, but an outage's backlog is refused, and heavy clients delay light ones |
 | Six times the usual rate, up to 64, below 200 ms | One still fails, and so does 4100451 |
+
+A trace of each lane then showed a cause outside the window. Since [reads wait for all earlier writes](read-after-timed-out-write.md), a read's latency included that wait.
+On a path of 100 ms the reads measured 200 ms, and 460 to 1,220 ms while the writes registered a session. Their window fell to 4, which shortened no write. A separate read waited for the writes again after each credit, so seeds 87 and 116 failed too once [those had a window](separate-read-window.md).
+
+A read's latency now starts when it is sent, and a separate read waits once. All earlier late seeds pass, those of writes only because their schedules changed (`TestSlowWritesLeaveWindowOfReads` has those of reads).
+Of seeds 0 to 299 and the same 1,500, no read is late without a restore, and none needs the allowance for packet loss, which was removed. Three remain:
+
+| Seeds | Cause |
+|---|---|
+| 4100451, 4100854 (`TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`) | A put, on a path that has just risen to 155 ms. The session ends four or five times, which costs three round trips each, and the window holds only the former rate, as above |
+| 4101212 (`TestKnownIssueCallExceedsLatencyBoundUnderRepeatedRestores`) | Four restores in 1.7 s, of which each tier must see a majority. The allowance now ends 3 s after the latest restore; it had no bound |

@@ -36,11 +36,10 @@ type history struct {
 	sessionEndTime, outageExcuseTime time.Duration
 	// Until latencyExcuseTime, a host may have no healthy path with spare capacity.
 	latencyExcuseTime time.Duration
-	// A late call that was sent before knownDelayEndTime is a known issue, with knownDelayCause.
-	knownDelayCause   string
-	knownDelayEndTime time.Duration
-	// knownIssuesByCause has the latest violation of each cause that only a known-issue test reports.
-	knownIssuesByCause map[string]string
+	// restoreTime is that of the latest restore. lateCallAcrossRestore describes a call that exceeds
+	// maxLatency only with its time before a restore. Only a known-issue test reports that.
+	restoreTime           time.Duration
+	lateCallAcrossRestore string
 }
 
 // call is a worker's put or read.
@@ -123,10 +122,10 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 		w.excludePut(c, 0, fmt.Sprint("it returned ", err))
 	}
 	if latency := w.now - c.sendTime; latency > maxLatency && c.sendTime >= w.latencyExcuseTime {
-		if c.sendTime >= w.knownDelayEndTime {
+		if w.now-w.restoreTime > maxLatency {
 			w.reportViolation("latency", "%v took %v, although a working path had capacity", c, latency)
 		}
-		w.knownIssuesByCause[w.knownDelayCause] = fmt.Sprintf("%v took %v", c, latency)
+		w.lateCallAcrossRestore = fmt.Sprintf("%v took %v", c, latency)
 	}
 	isExcused := c.conn.isClosed() || c.sendTime < w.outageExcuseTime || (c.kind == "put" && c.sendTime < w.sessionEndTime)
 	if result == outcome.Applied {

@@ -27,12 +27,8 @@ var longFaults = []fault{
 	{"delay", 8 * time.Second, func(w *world, _ time.Duration) func() {
 		return replaceValue(&w.pickMachine().delay, 50*time.Millisecond)
 	}},
-	{"loss", 8 * time.Second, func(w *world, duration time.Duration) func() {
-		target := w.pickMachine()
-		if target == w.hosts[0].machine {
-			w.knownDelayCause, w.knownDelayEndTime = "packet loss at a host", w.now+duration
-		}
-		return replaceValue(&target.lossPercent, 3)
+	{"loss", 8 * time.Second, func(w *world, _ time.Duration) func() {
+		return replaceValue(&w.pickMachine().lossPercent, 3)
 	}},
 	{"narrow link", 8 * time.Second, func(w *world, duration time.Duration) func() {
 		target := w.pickMachine()
@@ -62,8 +58,6 @@ var longFaults = []fault{
 		return w.raiseLoad(duration)
 	}},
 	{"restores", 8 * time.Second, func(w *world, duration time.Duration) func() {
-		// A proxy may wait 2 s before it accepts another cluster, which by then has been replaced again.
-		w.knownDelayCause, w.knownDelayEndTime = "repeated restores", w.now+duration
 		for delay := time.Duration(0); delay <= duration; delay += 300*time.Millisecond + w.drawDuration(time.Second) {
 			w.runAfter(delay, w.restoreCluster)
 		}
@@ -201,6 +195,7 @@ func (w *world) raiseLoad(duration time.Duration, stops ...func()) func() {
 
 func (w *world) restoreCluster() {
 	w.traceEvent("fault: restore")
+	w.restoreTime = w.now
 	w.forgetLeases()
 	// Writes accumulate until the first election.
 	w.cluster.outageEndTime = w.now + w.drawDuration(200*time.Millisecond)

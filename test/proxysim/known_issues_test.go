@@ -9,17 +9,16 @@ import (
 func TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	for _, seed := range []uint64{4100272, 4100411, 4101422} {
+	for _, seed := range []uint64{4100451, 4100854} {
 		runSeed(t, seed)
 	}
 }
 
-func TestKnownIssueCallExceedsLatencyBoundUnderLossOrRestores(t *testing.T) {
+// A proxy may wait 2 s before it accepts another cluster, which by then has been replaced again.
+func TestKnownIssueCallExceedsLatencyBoundUnderRepeatedRestores(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	for _, seed := range []uint64{4101184, 4100832} {
-		for cause, violation := range runSeed(t, seed).knownIssuesByCause {
-			t.Errorf("seed %d, %s: %s, expected at most %v", seed, cause, violation, maxLatency)
-		}
+	if lateCall := runSeed(t, 4101212).lateCallAcrossRestore; lateCall != "" {
+		t.Errorf("%s, expected at most %v", lateCall, maxLatency)
 	}
 }

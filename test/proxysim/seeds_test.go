@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
-	w.renewalTimesByLease, w.knownIssuesByCause = map[int64]time.Duration{}, map[string]string{}
+	w.renewalTimesByLease = map[int64]time.Duration{}
 	w.cluster = newCluster(w, pickRandom(w, fsm.Version2, fsm.NewestVersion, fsm.NewestVersion))
 	w.firstBackup = w.cluster.saveImage()
 	upstreams := w.listUpstreams()
@@ -97,10 +97,18 @@ func TestRandomSeeds(t *testing.T) {
 					successCount++
 				}
 			}
-			if t.Logf("%d calls, %d successful puts, known issues: %v", len(w.calls), successCount, w.knownIssuesByCause); successCount < 100 {
+			if t.Logf("%d calls, %d successful puts, late across a restore: %q", len(w.calls), successCount, w.lateCallAcrossRestore); successCount < 100 {
 				t.Error("the faults leave too few puts to check")
 			}
 		})
+	}
+}
+
+// In these seeds a call exceeded maxLatency while a read's wait for writes shrank the window of the reads.
+func TestSlowWritesLeaveWindowOfReads(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{87, 116, 4100272, 4101184} {
+		runSeed(t, seed)
 	}
 }
 
