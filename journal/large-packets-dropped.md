@@ -8,9 +8,11 @@
 Probes and heartbeats use the control connection, and never failed.
 
 **Fix.** If the connection for entries fails twice within five timeouts while one control connection lasts, both ends dial with a maximum segment size of 1,024 bytes. That includes snapshots.
+A tester (a model) that wrote none of the code then lowered an MTU of 1,500 to 1,450. There the hello is dropped too, so no second connection could fail, and a follower served nothing in 7 of 12 runs.
+A dial that stalls for a timeout now counts as a failure.
 Replacing the leader was rejected: one follower whose proposals stall cannot tell whose link is at fault, and no majority would agree with it.
 
 **Cost.** Two resets under overload also select small segments, which add about 2% of headers to an MTU of 1,500. They stay in use until the control connection ends and the link is dialed again.
-Cluster versions 1 and 2 have no control connection, and a path that drops the hello itself counts as a partition.
+Cluster versions 1 and 2 have no control connection, and a path that drops the hello counts as a partition once the control connection has ended.
 
-**Test.** `TestWritesCommitWhenLinkOfLeaderDropsLargePackets`, in which the put took 2.4 to 3.9 s in 12 runs.
+**Tests.** `TestLinkUsesSmallSegmentsWhenHelloIsDropped`, and `TestWritesCommitWhenLinkOfLeaderDropsLargePackets`, in which the put took 2.4 to 3.9 s in 12 runs.

@@ -20,7 +20,7 @@ const (
 	repeatedFailureFactor = 5
 )
 
-// blackHoleDetector holds the failures of a link's active connection that one control connection has outlasted.
+// blackHoleDetector holds the failures of a link's active connection, and its stalled dials, that one control connection has outlasted.
 type blackHoleDetector struct {
 	control     *connection
 	failureTime time.Duration

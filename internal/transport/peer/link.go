@@ -137,8 +137,15 @@ func (l *link) maintainControlConnection() {
 }
 
 func (l *link) connectPeer(address string) error {
+	startTime := clock.ReadMonotonic()
 	c, err := l.transport.dialPeer(address, l.purpose, l.id)
 	if err != nil {
+		// The hello and a TLS handshake exceed one packet too.
+		if now, timeout := clock.ReadMonotonic(), l.transport.options.Timeout; l.control != nil && now-startTime >= timeout {
+			l.mutex.Lock()
+			l.blackHole.recordFailure(l.control.active.Load(), now, timeout)
+			l.mutex.Unlock()
+		}
 		if errors.Is(err, syscall.ECONNREFUSED) && l.active.Load() == nil && l.isDownReportPending.Swap(false) {
 			l.transport.handler.ReportPeerDown(l.id)
 		}

@@ -1,0 +1,58 @@
+package peer
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/testutil"
+)
+
+// blackHoleListener never reads from a connection with large segments while isDropping, as if its hello were lost.
+type blackHoleListener struct {
+	net.Listener
+	t          *testing.T
+	isDropping atomic.Bool
+}
+
+func (l *blackHoleListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || !l.isDropping.Load() {
+			return conn, err
+		}
+		rawConn, err := conn.(*net.TCPConn).SyscallConn()
+		var segmentBytes int
+		if err == nil {
+			err = rawConn.Control(func(descriptor uintptr) {
+				segmentBytes, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+			})
+		}
+		if err != nil || segmentBytes <= smallSegmentBytes {
+			return conn, err
+		}
+		l.t.Cleanup(func() { conn.Close() })
+	}
+}
+
+func TestLinkUsesSmallSegmentsWhenHelloIsDropped(t *testing.T) {
+	t.Parallel()
+	nodes, membership := newNodes(t, 2)
+	first, second := nodes[0], nodes[1]
+	listener := &blackHoleListener{Listener: second.listener, t: t}
+	second.listener = listener
+	for _, node := range nodes {
+		node.options.SupportedVersion, node.options.Timeout = controlVersion, time.Second
+	}
+	// Only the first node dials.
+	second.startMember(t, testClusterID, membership[1:])
+	first.startMember(t, testClusterID, membership)
+	testutil.RequireNoError(t, first.savePromise(controlVersion))
+	testutil.WaitUntil(t, "the control connection is open", func() bool { return (*first.links.Load())[2].control.active.Load() != nil })
+	listener.isDropping.Store(true)
+	first.ResetConnection(2)
+	first.waitForDelivery(t, second, "after the reset")
+}
