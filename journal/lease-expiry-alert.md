@@ -6,4 +6,4 @@
 
 **Fix.** Entries up to the recovered commit index are not counted. It costs nothing.
 
-**Test.** fsm: `ReplayedEntriesAreNeitherAuditedNorCounted`.
+**Test.** fsm: `ReplayedEntriesAreAuditedButNotCounted`.

@@ -56,3 +56,19 @@ func TestEveryLargeDeleteIsInAuditLog(t *testing.T) {
 		})
 	}
 }
+
+// A replica saves its commit index apart from applying, so it cannot know after a crash which deletes it has logged.
+func TestReplayedLargeDeleteIsInAuditLog(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	replica, client := c.Replicas[0], c.NewClient()
+	for index := range 120 {
+		putValue(t, client, fmt.Sprint("jobs/", index), "")
+	}
+	revision := testutil.RequireResult(client.Delete(t.Context(), "jobs/", clientv3.WithPrefix()))(t).Header.Revision
+	// This write saves a commit index that covers the delete.
+	putValue(t, client, "key", "value")
+	replica.Kill()
+	replica.Start()
+	replica.WaitForLog(fmt.Sprintf("replayed=true key=jobs/ rangeEnd=jobs0 deleted=120 revision=%d", revision))
+}

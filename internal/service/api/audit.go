@@ -100,6 +100,9 @@ func (b *Backend) logLargeDelete(info rpc.CallInfo, connectionHost string, resul
 // logAppliedDelete logs a delete that another replica serves, or whose call has failed. The serving replica may never learn that it committed.
 func (b *Backend) logAppliedDelete(userName string, revision int64, summary *fsm.DeleteSummary) {
 	logger := b.options.Logger.With("action", "kv.delete", "user", truncateText(userName))
+	if b.machine.IsReplaying {
+		logger = logger.With("replayed", true)
+	}
 	logDeleteSummary(slog.New(auditHandler{logger.Handler()}), revision, summary)
 }
 

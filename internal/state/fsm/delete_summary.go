@@ -22,11 +22,11 @@ func (s *DeleteSummary) addRange(key, end []byte, keyCount int64) {
 // LargeDeleteObserver is told of a large delete for whose result no local client waits. It must not block or keep summary.
 type LargeDeleteObserver func(userName string, revision int64, summary *DeleteSummary)
 
-// ObserveLargeDeletes must precede the first entry that is not replayed.
+// ObserveLargeDeletes must precede the first entry. Replayed deletes are reported too, because a crash may have preceded their first report.
 func (m *Machine) ObserveLargeDeletes(observer LargeDeleteObserver) { m.largeDeleteObserver = observer }
 
 func (m *Machine) reportLargeDelete(c *command) {
-	if m.largeDeleteObserver != nil && !m.IsReplaying {
+	if m.largeDeleteObserver != nil {
 		m.largeDeleteObserver(string(c.name), m.store.GetRevision(), &m.executor.deletions)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func TestReplayedEntriesAreNeitherAuditedNorCounted(t *testing.T) {
+func TestReplayedEntriesAreAuditedButNotCounted(t *testing.T) {
 	for _, isReplaying := range []bool{false, true} {
 		m := newTestMachine(t)
 		m.IsReplaying = isReplaying
@@ -23,7 +23,7 @@ func TestReplayedEntriesAreNeitherAuditedNorCounted(t *testing.T) {
 		m.Apply(m.buildCommand(&pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}), nil)
 		m.Apply(m.buildCommand(buildPut("b", 0)), nil)
 		m.setLogTime(time.Minute)
-		expected := map[bool]string{false: "[100] 0 1", true: "[] 0 0"}[isReplaying]
+		expected := map[bool]string{false: "[100] 0 1", true: "[100] 0 0"}[isReplaying]
 		leaseCount, expiredCount := m.GetLeaseCounts()
 		if actual := fmt.Sprint(reportedCounts, " ", leaseCount, " ", expiredCount); actual != expected {
 			t.Errorf("with IsReplaying %v the reported deletes, the leases and the expiries are %s, expected %s", isReplaying, actual, expected)
