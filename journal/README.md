@@ -183,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
+| [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |

@@ -7,7 +7,7 @@
 
 **Cause.** Each lock had four polling threads and two streams, which starved the renewals of the GIL. `close` waited for each session in turn, and accepted new ones meanwhile. grpcio fails a call whose timeout exceeds 2^63 ns.
 
-**Fix.** A client has one stream for all renewals and one for the keys of all held locks. A lease whose renewal is rejected moves to a stream of its own, because a rejection ends the stream.
+**Fix.** A client has one stream for all renewals and one for the keys of all held locks. A lease whose renewal is rejected is [renewed alone](python-withdrawn-permission.md), because a rejection ends the stream.
 `close` refuses later sessions and has one deadline. A timeout above 10^9 s means none.
 
 **A failed attempt.** At first each creation of a watch waited for the previous answer. After a reconnection with a round trip of 30 ms, the last of 300 locks noticed its loss 17 s late.

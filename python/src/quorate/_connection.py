@@ -14,7 +14,7 @@ from . import _etcd_pb2 as pb
 from ._context import Context, jitter
 from ._failover import Selector
 from ._link import RANGE_METHOD, Cluster, Link, Metadata, Response
-from ._outcome import TOKEN_MESSAGES, build_refusal, is_definite, is_transient, may_be_executed
+from ._outcome import PERMISSION_DENIED_MESSAGE, TOKEN_MESSAGES, build_refusal, is_definite, is_transient, may_be_executed
 from .errors import DeadlineExceededError, OutcomeUnknownError, QuorateError, RequestError
 
 MIN_RETRY_DELAY = 0.01
@@ -127,7 +127,7 @@ class Connection:
             return send_attempt(link, link.cluster.build_metadata() + ([("token", token)] if token else []))
         except RequestError as error:
             # Without a token, the server has taken the user from the client's certificate since auth was enabled.
-            lacks_token = not token and error.message == "etcdserver: permission denied"
+            lacks_token = not token and error.message == PERMISSION_DENIED_MESSAGE
             if not self._login.name or not (lacks_token or error.message in TOKEN_MESSAGES):
                 raise
             if link.cluster.token == token:

@@ -13,11 +13,14 @@ from . import _etcd_pb2 as pb
 from ._connection import Connection
 from ._context import Context, read_clock, start_thread
 from ._link import Link, Metadata
+from ._outcome import PERMISSION_DENIED_MESSAGE
 from ._watch import open_watch_stream, raise_if_canceled
 from .errors import ClosedError, QuorateError, RequestError
 
 # It saves a lock that is held briefly the watches of its keys.
 _WATCH_DELAY = 0.1
+# The pause before a watch without permission ends, and so before its owner adds it again.
+_DENIAL_DELAY = 2.0
 # etcd's default limit of operations per transaction.
 _KEYS_PER_READ = 128
 # It is requested until a server grants it. Quorate and etcd do, and answer creations in order. etcd's grpc-proxy does neither.
@@ -41,8 +44,10 @@ class KeyWatch:
 class _Stream:
     """The state of one call. The mutex of its KeyWatcher guards the dictionaries."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, lacks_token: bool) -> None:
         self.context = context
+        #: The client has a password, but auth was disabled when the call began.
+        self.lacks_token = lacks_token
         #: The watches to create, the IDs to cancel, and None at the end.
         self.requests: queue.SimpleQueue[KeyWatch | int | None] = queue.SimpleQueue()
         #: The watches whose creations are unanswered. There is only one unless is_ordered.
@@ -90,10 +95,14 @@ class KeyWatcher:
             stream.context.cancel(ClosedError("no key is watched"))
         return context
 
-    def _end_watch(self, watch: KeyWatch, has_changed: bool) -> None:
+    def _end_watch(self, watch: KeyWatch, has_changed: bool, delay: float = 0) -> None:
+        def report_end() -> None:
+            watch.context.sleep_unless_ended(delay)
+            watch.handle_end(watch.revision, has_changed)
+
         if context := self._remove_watch(watch):
             context.cancel(ClosedError("the watch has ended"))
-            start_thread(lambda: watch.handle_end(watch.revision, has_changed))
+            start_thread(report_end)
 
     def _run_streams(self) -> None:
         while self._cluster_context.sleep_unless_ended(_WATCH_DELAY):
@@ -126,7 +135,7 @@ class KeyWatcher:
             with self._mutex:
                 if not any(watch.start_time <= read_clock() for watch in self._watches):
                     return 0
-                stream = self._stream = _Stream(context)
+                stream = self._stream = _Stream(context, lacks_token=link.cluster.token is not None and "token" not in dict(metadata))
                 for watch in self._watches:
                     stream.requests.put(watch)
             try:
@@ -169,7 +178,9 @@ class KeyWatcher:
                     stream.requests.put(response.watch_id)
         if not watch:
             return
-        if response.canceled:
+        if response.canceled and response.cancel_reason.endswith(PERMISSION_DENIED_MESSAGE) and not stream.lacks_token:
+            self._end_watch(watch, has_changed=False, delay=_DENIAL_DELAY)
+        elif response.canceled:
             self._end_watch(watch, has_changed=False)
             # A new stream may have a new auth token.
             raise_if_canceled(response)

@@ -13,6 +13,7 @@ _UNKNOWN_PREFIXES = (
 )
 _SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
 
+PERMISSION_DENIED_MESSAGE = "etcdserver: permission denied"
 #: The messages of refusals that a new token may cure.
 TOKEN_MESSAGES = {"etcdserver: invalid auth token", "etcdserver: user name is empty", "etcdserver: revision of auth store is old"}
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import math
 import threading
@@ -15,6 +16,9 @@ from ._outcome import TOKEN_MESSAGES, is_definite, is_transient
 from .errors import LeaseEndedError, LeaseUnconfirmedError, QuorateError, RequestError
 
 LEASE_SERVICE = "/etcdserverpb.Lease/"
+_RENEWAL_METHOD = LEASE_SERVICE + "LeaseKeepAlive"
+# The limit of threads that renew isolated leases.
+_MAX_WORKER_COUNT = 8
 
 # The schedule, as fractions of the TTL since the last acknowledged grant or renewal was sent.
 _RENEW_FRACTION = 0.2
@@ -22,6 +26,8 @@ _RENEW_FRACTION = 0.2
 _STOP_FRACTION = 0.7
 # The period of the checks for both. They poll, because timers ignore host suspension.
 _POLL_FRACTION = 0.02
+# The pause after the rejection of an isolated lease.
+_RETRY_FRACTION = 0.1
 
 
 class Lease:
@@ -43,6 +49,12 @@ class Lease:
             self.context.cancel(LeaseUnconfirmedError("no lease renewal was acknowledged in time"))
         return self.context.get_cause() is None
 
+    def record_renewal(self, response: pb.LeaseResponse, send_time: float) -> None:
+        if self.check_deadline() and response.ttl > 0:
+            self.send_time = send_time
+        else:
+            self.context.cancel(LeaseEndedError("the lease expired or was revoked"))
+
 
 # The lease and the send time of each request, by lease ID.
 _Requests = dict[int, tuple[Lease, float]]
@@ -57,6 +69,10 @@ class Renewer:
         self._leases: set[Lease] = set()
         self._poll_interval = math.inf
         self._is_running = False
+        self._isolated_leases: set[Lease] = set()
+        # The isolated leases that no worker has, each with the earliest time of its next attempt.
+        self._isolated_attempts: collections.deque[tuple[Lease, float]] = collections.deque()
+        self._worker_count = 0
 
     def add_lease(self, lease: Lease) -> None:
         with self._mutex:
@@ -73,7 +89,7 @@ class Renewer:
 
     def _list_due_leases(self) -> list[Lease]:
         with self._mutex:
-            return [lease for lease in self._leases if lease.get_time_until(_RENEW_FRACTION) <= self._poll_interval]
+            return [lease for lease in self._leases - self._isolated_leases if lease.get_time_until(_RENEW_FRACTION) <= self._poll_interval]
 
     def _monitor_deadlines(self) -> None:
         with Context(self._cluster_context) as context:
@@ -95,13 +111,43 @@ class Renewer:
                     self._connection.retry_attempts(context, lambda link, metadata: self._renew_on_stream(context, link, metadata))
 
     def _isolate_leases(self, leases: list[Lease]) -> None:
-        """Give each lease a stream of its own. The rejection of one, as for a missing permission, ends the stream of all."""
-        for lease in leases:
+        """Renew each lease in a call of its own until that succeeds. A rejection ends the stream of all, and names no lease."""
+        with self._mutex:
+            self._isolated_leases.update(leases)
+            # Most are healthy, so they precede those that were rejected alone.
+            self._isolated_attempts.extendleft((lease, 0) for lease in leases)
+            for _ in range(min(len(leases), _MAX_WORKER_COUNT - self._worker_count)):
+                start_thread(self._renew_isolated_leases)
+                self._worker_count += 1
+
+    def _renew_isolated_leases(self) -> None:
+        while True:
             with self._mutex:
-                if len(self._leases) == 1 or lease not in self._leases:
-                    continue
-                self._leases.remove(lease)
-            Renewer(self._connection, self._cluster_context).add_lease(lease)
+                if not self._isolated_attempts:
+                    self._worker_count -= 1
+                    return
+                lease, attempt_time = self._isolated_attempts.popleft()
+            needs_retry = lease.context.sleep_unless_ended(attempt_time - read_clock()) and not self._renew_alone(lease)
+            with self._mutex:
+                if needs_retry:
+                    self._isolated_attempts.append((lease, read_clock() + _RETRY_FRACTION * lease.ttl))
+                else:
+                    self._isolated_leases.discard(lease)
+
+    def _renew_alone(self, lease: Lease) -> bool:
+        """Return whether the renewal was answered."""
+
+        def send_attempt(link: Link, metadata: Metadata) -> bool:
+            send_time, requests = read_clock(), iter([pb.LeaseRequest(lease_id=lease.id)])
+            with Context(lease.context, link.use_context) as context:
+                for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
+                    lease.record_renewal(response, send_time)
+                    return True
+            return False
+
+        with contextlib.suppress(QuorateError):
+            return self._connection.retry_attempts(lease.context, send_attempt)
+        return False
 
     def _renew_on_stream(self, parent: Context, link: Link, metadata: Metadata) -> None:
         """Keep the stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all calls."""
@@ -110,20 +156,18 @@ class Renewer:
         try:
             with Context(parent, link.use_context) as context:
                 requests = self._generate_requests(context, unanswered)
-                for response in link.open_stream(context, LEASE_SERVICE + "LeaseKeepAlive", requests, pb.LeaseResponse, metadata):
+                for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
                     if response.lease_id not in unanswered:
                         raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
                     lease, send_time = unanswered[response.lease_id]
-                    if lease.check_deadline() and response.ttl > 0:
-                        lease.send_time = send_time
-                    else:
-                        lease.context.cancel(LeaseEndedError("the lease expired or was revoked"))
+                    lease.record_renewal(response, send_time)
                     del unanswered[response.lease_id]
                     has_response = True
             raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
         except RequestError as error:
             if is_definite(error) and error.message not in TOKEN_MESSAGES:
-                self._isolate_leases([lease for lease, _ in unanswered.copy().values()])
+                # The unsent ones too, or each further rejection would delay them by another poll interval.
+                self._isolate_leases(self._list_due_leases())
             # A return restarts the delays between attempts.
             if not has_response or not is_transient(error):
                 raise

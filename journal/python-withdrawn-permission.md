@@ -1,0 +1,16 @@
+# Withdrawing the permission for some locks cost a Python client others
+
+**Found by** a tester (a model) that wrote none of the code, in the [shared streams](python-many-locks.md). No release has them.
+
+**Symptom.** With 111 of 1,000 locks forbidden, 331 to 693 of the others ended as unconfirmed. With write-only permission for those, another lock noticed its deletion after 36 s or more.
+
+**Cause.** A rejected renewal ends its stream and names no lease, so each unanswered lease got threads of its own, which starved for the GIL. Each denied watch restarted the stream of all watches.
+
+**Fix.** After a rejection, at most eight threads renew the due leases one by one. A lease returns to the shared stream when that succeeds, and is otherwise tried again after 10% of its TTL.
+A denied watch leaves the stream open, and is added again after 2 s.
+
+**Failed attempts.** Isolating only the unanswered leases handled a few per restart of the stream, and lost sessions in 2 of 6 runs. Retrying every 2% of the TTL lost 4 locks through a proxy.
+
+**Cost.** A denied watch has a sleeping thread. While permissions change, the tester's case noticed a deletion after up to 3.5 s.
+
+**Tests.** `test_many_rejected_renewals_end_no_other_session`, `test_denied_watches_do_not_delay_others`.

@@ -1,0 +1,36 @@
+"""A client keeps its other locks when it loses the permission for some."""
+
+from conftest import LONG_TTL, TIMEOUT, Deployment
+
+import quorate
+
+
+def open_worker(deployment: Deployment, ttl: int) -> quorate.Client:
+    """Return a client that also has all permissions under denied/."""
+    deployment.start_tls_replica()
+    deployment.open_tls_client("root").close()
+    deployment.enable_auth()
+    deployment.run_etcdctl("role grant-permission worker --prefix readwrite denied/")
+    ca_file, cert_file, key_file = (deployment.directory / name for name in ("ca.crt", "worker-client.crt", "worker-client.key"))
+    return quorate.Client(deployment.address, ca_file=ca_file, cert_file=cert_file, key_file=key_file, ttl=ttl, request_timeout=TIMEOUT)
+
+
+def test_many_rejected_renewals_end_no_other_session(deployment: Deployment) -> None:
+    with open_worker(deployment, ttl=15) as client:
+        sessions = [client.open_session() for _ in range(200)]
+        denied, permitted = sessions[::2], sessions[1::2]
+        for session in denied:
+            client.put_key(f"denied/{session.lease_id}", "", session.lease_id)
+        deployment.run_etcdctl("role revoke-permission worker --prefix denied/")
+        assert all(session.wait_until_ended(TIMEOUT) for session in denied)
+        assert not any(session.wait_until_ended(0.01) for session in permitted)
+
+
+def test_denied_watches_do_not_delay_others(deployment: Deployment) -> None:
+    with open_worker(deployment, ttl=LONG_TTL) as client:
+        for index in range(400):
+            client.acquire_lock(f"denied/{index}")
+        lock = client.acquire_lock("jobs/a")
+        deployment.run_etcdctl("role grant-permission worker --prefix write denied/")
+        client.delete_key(lock.key)
+        assert lock.wait_until_ended(TIMEOUT / 2)
