@@ -130,8 +130,8 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 		return false
 	}
 	c.confirmations.ackCount++
-	// Without a stream, every call has ended, and the socket may be shut down.
-	c.confirmations.releaseTasks(flushQueue, c.streams.Count == 0)
+	// After the last call of a draining connection, its socket is shut down.
+	c.confirmations.releaseTasks(flushQueue, c.isDraining && c.streams.Count == 0)
 	if isTCP := c.remoteHost != ""; isTCP {
 		c.recordAckLatencyLocked(flushQueue.GetPollTime())
 	}

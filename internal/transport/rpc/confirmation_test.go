@@ -4,6 +4,9 @@ import (
 	"net"
 	"testing"
 
+	h2 "golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+
 	"quorate/internal/testutil"
 	"quorate/internal/transport/listener"
 	. "quorate/internal/transport/rpc"
@@ -38,4 +41,30 @@ func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
 			t.Errorf("%s: isAbandoned is %t, expected %t", name, isAbandoned, actions.isAbandoned)
 		}
 	}
+}
+
+// The client can send that ACK before it has read the GOAWAY, and then open further streams.
+func TestHandoverIgnoresAckOfEarlierPing(t *testing.T) {
+	t.Parallel()
+	service := newTestService()
+	service.router.HandleUnary("/test/Confirm", func(flushQueue *FlushQueue, call Call, _ []byte) {
+		ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}), false)
+		call.Reply(flushQueue, nil)
+	})
+	server := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{})
+	peer := server.dialRaw(t)
+	peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
+	answerPing := func(ping *h2.PingFrame) { testutil.RequireNoError(t, peer.framer.WritePing(true, ping.Data)) }
+	earlierPing := *readFrameOfType[*h2.PingFrame](peer)
+	peer.requireStatus(codes.OK)
+	hasReachedClients := server.server.GetRPCServer().AnnounceHandover()
+	answerPing(&earlierPing)
+	for range 2 {
+		ping := readFrameOfType[*h2.PingFrame](peer)
+		if hasReachedClients() {
+			t.Fatal("the handover has reached the client, expected it to wait for two PINGs after its GOAWAY")
+		}
+		answerPing(ping)
+	}
+	testutil.WaitUntil(t, "the handover has reached the client", hasReachedClients)
 }
