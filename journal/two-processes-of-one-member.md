@@ -73,12 +73,13 @@ The former process then got a fresh record, and counted. The same gap let a reco
 Refusing every log behind an incomplete verification would refuse a replica that reconnects during its own catch-up. But that replica says in each message that it is unverified, and the former process never does.
 So the transport *quarantines* a connection whose hello is behind the member's latest verification of any kind. It drops the peer's messages until one is unverified, and until then sends it no entries and no snapshot,
 so that its log stays behind across restarts. After a timeout it closes the connection, in case the peer has caught up through another.
+That timeout first started with a dropped message. A follower of `237f258` sends none to other followers, so a tester saw the next election take 2 s longer.
 
 A leader of `237f258` records no verification. A member that starts without one therefore records a *log floor*: a committed entry that it has saved, at or after the end of its recovered log. It is shared like the records above.
 
 **Cost.** In a mixed cluster, upgraded peers also ignore an earlier release that `trust-disk` verified, while stopped, after a failed catch-up or election. Upgrade it; their log says so.
 
-**Tests.** `TestUnseenProcessOfEarlierReleaseCountsTowardNoMajority`, whose six cases each committed a write before, and `TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified`.
+**Tests.** `TestUnseenProcessOfEarlierReleaseCountsTowardNoMajority`, whose six cases each committed a write before, `TestQuarantineOfIdleConnectionEndsAfterCatchUp` and `TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified`.
 
 ## What remains
 

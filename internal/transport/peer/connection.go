@@ -16,8 +16,8 @@ type connection struct {
 	stream reactor.Conn
 	socket socket
 	remote hello
-	// isQuarantined is described in quarantine.go.
-	isQuarantined atomic.Bool
+	// quarantine.go describes these two.
+	isQuarantined, hasDroppedMessage atomic.Bool
 
 	// ctx ends when the connection is closed. Its cause is the first reason.
 	ctx    context.Context

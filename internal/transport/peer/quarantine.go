@@ -13,12 +13,13 @@ import (
 // A connection with such a log in its hello is quarantined until a message says so. It delivers no other message,
 // and carries no entries, with which the process would pass the check after its next start.
 
-var errQuarantined = errors.New("the peer runs an earlier release, and claims to be verified with a log that ends before its member's latest verification")
+var errQuarantined = errors.New("the peer runs an earlier release, with a log that ends before its member's latest verification")
 
 // quarantineIfSuperseded must precede every use of c for frames.
 func (t *Transport) quarantineIfSuperseded(c *connection) {
-	if c.remote.ProcessID == 0 {
-		c.isQuarantined.Store(t.handler.SummarizeLog().LacksVerification(c.remote.MemberID, c.remote.Log))
+	if c.remote.ProcessID == 0 && t.handler.SummarizeLog().LacksVerification(c.remote.MemberID, c.remote.Log) {
+		c.isQuarantined.Store(true)
+		time.AfterFunc(t.options.Timeout, func() { t.closeIfQuarantined(c) })
 	}
 }
 
@@ -28,7 +29,7 @@ func (t *Transport) deliverFrame(r *receiver, payload []byte) {
 	if c.isQuarantined.Load() {
 		var message raft.Message
 		if message.Decode(payload) != nil || message.IsVerified {
-			r.quarantineTimeout.Do(func() { time.AfterFunc(t.options.Timeout, func() { t.closeIfQuarantined(c) }) })
+			c.hasDroppedMessage.Store(true)
 			return
 		}
 		c.isQuarantined.Store(false)
@@ -38,12 +39,15 @@ func (t *Transport) deliverFrame(r *receiver, payload []byte) {
 
 // closeIfQuarantined makes the peer send another hello, because it may have caught up through another connection.
 func (t *Transport) closeIfQuarantined(c *connection) {
-	if c.isQuarantined.Load() {
+	if !c.isQuarantined.Load() {
+		return
+	}
+	if c.hasDroppedMessage.Load() {
 		t.refusalLog.Do(func() {
 			t.options.Logger.Warn("ignoring a peer: stop it if it was replaced, or else upgrade it", "peer", c.remote.Name, "error", errQuarantined)
 		})
-		c.cancel(errQuarantined)
 	}
+	c.cancel(errQuarantined)
 }
 
 // mayCarry reports whether the encoded message may be sent on c.

@@ -10,10 +10,10 @@ import (
 
 func encodeMessage(message raft.Message) string { return string(message.AppendEncoded(nil)) }
 
-func TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified(t *testing.T) {
-	t.Parallel()
+// startQuarantinedPair returns a node, and a peer of an earlier release whose log ends before its verification at index 10.
+func startQuarantinedPair(t *testing.T) (local, legacy *testNode) {
 	nodes, membership := newNodes(t, 2)
-	local, legacy := nodes[0], nodes[1]
+	local, legacy = nodes[0], nodes[1]
 	local.state.log.Verifications = []raft.Verification{{ID: 2, Term: 1, Index: 10}}
 	legacy.state.log, legacy.state.membership = raft.LogSummary{LastTerm: 1, LastIndex: 9}, membership[1:]
 	legacy.options.Identity = raft.Identity{ClusterID: testClusterID, MemberID: 2, Name: legacy.member.Name, Membership: membership[1:]}
@@ -21,9 +21,21 @@ func TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified(t *tes
 	legacy.processID = 0
 	legacy.Start(legacy)
 	local.startMember(t, testClusterID, membership)
-	heartbeat := encodeMessage(raft.Message{Type: raft.MessageHeartbeat})
-	local.waitForDelivery(t, legacy, heartbeat)
+	local.waitForDelivery(t, legacy, encodeMessage(raft.Message{Type: raft.MessageHeartbeat}))
+	return local, legacy
+}
 
+// A follower of the first release sends nothing to another follower until an election needs it.
+func TestQuarantineOfIdleConnectionEndsAfterCatchUp(t *testing.T) {
+	t.Parallel()
+	local, legacy := startQuarantinedPair(t)
+	legacy.updateState(func(state *nodeState) { state.log.LastIndex = 10 })
+	local.waitForDelivery(t, legacy, encodeMessage(raft.Message{Type: raft.MessageAppend, Entries: []raft.Entry{{Index: 11, Term: 1}}}))
+}
+
+func TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified(t *testing.T) {
+	t.Parallel()
+	local, legacy := startQuarantinedPair(t)
 	withheld := encodeMessage(raft.Message{Type: raft.MessageAppend, Entries: []raft.Entry{{Index: 10, Term: 1}}})
 	local.Send(2, []byte(withheld))
 	local.SendInBackground(2, len(withheld), false, func([]byte) [][]byte { return [][]byte{[]byte(withheld)} })

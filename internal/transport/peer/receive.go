@@ -19,8 +19,6 @@ type receiver struct {
 	from       raft.MemberID
 	connection *connection
 	reader     frameReader
-	// quarantineTimeout starts the timer of closeIfQuarantined.
-	quarantineTimeout sync.Once
 }
 
 // receiverSet lets one goroutine read all peers, so that a frame reaches the consensus core without a hand-off.
