@@ -9,8 +9,11 @@
 **Fix.** Separate reads have a lane of their own. A read takes its credit after its slot, and returns it with its response or the second chunk of that, so a client that does not read holds none.
 A read that is canceled after 500 ms counts as a slow response.
 
-**Cost.** Separate reads can wait or be refused in the proxy. Slow scans share that window, of which one client gets half at most. The effect on peak throughput was not measured.
+A tester (a model) then found that 150 scans of seconds filled that window, so reads of one value of 200 KB timed out although the replica would have answered in 2 ms.
+There are now two windows. One has the reads of single keys, and the ranges of a client whose previous separate range took under 500 ms. With the tester's load, the longest such read took 80 ms instead of over 2 s.
+
+**Cost.** Separate reads can wait or be refused in the proxy. A client's first separate range shares the window of the scans, of which one client gets half at most. The effect on peak throughput was not measured.
 
 **Open.** The rest of a response above 248 KiB uses no window.
 
-**Test.** test/overload: `LargeReadsThroughProxiesKeepGoodputOnNarrowLink`.
+**Tests.** test/overload: `LargeReadsThroughProxiesKeepGoodputOnNarrowLink`; test/proxysim: `ScansDelayNoLargeReadOfLightClient`.

@@ -69,11 +69,11 @@ type forwardedCall struct {
 	// requiredRevision is the result of Session.GetWriteRevision before the latest attempt of a serializable read.
 	requiredRevision int64
 	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
-	dedicatedCost                      int
-	dedicatedClient                    budget.ClientPath
-	streamCount, tokenReplacementCount int
-	isInChangeQueue                    bool
-	isWrite, isSerializable            bool
+	dedicatedCost                        int
+	dedicatedClient                      budget.ClientPath
+	streamCount, tokenReplacementCount   int
+	isInChangeQueue                      bool
+	isWrite, isSerializable, isPointRead bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
 }
@@ -110,7 +110,7 @@ func (c *forwardedCall) classifyRequest() error {
 	if c.method == rangeMethod {
 		var request wire.RangeRequest
 		err := request.Decode(c.request)
-		c.key, c.isSerializable = request.Key, request.IsSerializable
+		c.key, c.isSerializable, c.isPointRead = request.Key, request.IsSerializable, len(request.End) == 0
 		return err
 	}
 	if c.method.kind == batchrpc.KindTxn {

@@ -38,7 +38,9 @@ func newLane(maxCost int, onLateRequests rpc.Flusher) *lane {
 	return l
 }
 
-func (p *Proxy) listLanes() []*lane { return append([]*lane{p.writes, p.separateReads}, p.reads...) }
+func (p *Proxy) listLanes() []*lane {
+	return append([]*lane{p.writes, p.separateReads.prompt, p.separateReads.slow}, p.reads...)
+}
 
 func (p *Proxy) getReadLane(flushQueue *rpc.FlushQueue) *lane {
 	return p.reads[flushQueue.GetShardIndex()%len(p.reads)]

@@ -78,9 +78,8 @@ type Proxy struct {
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
-	reads []*lane
-	// separateReads limits the reads that travel in calls of their own. Its channel is unused.
-	separateReads *lane
+	reads         []*lane
+	separateReads separateLanes
 	writes        *lane
 	renewals      batchrpc.Channel
 	tickets       ticketSources
@@ -131,7 +130,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	waitingCost := min(maxWaitingCost*options.CoreCount, budgetCost)
 	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, p.routing), p.routing
 	p.writes.channel.Renewals = &p.renewals
-	p.separateReads = newLane(waitingCost, p.routing)
+	p.separateReads.prompt, p.separateReads.slow = newLane(waitingCost, p.routing), newLane(waitingCost, p.routing)
 	p.createReadLanes(executors, waitingCost/options.CoreCount)
 	p.dedicatedCalls.limit, p.renewalCalls.limit = min(maxUnqueuedCost*options.CoreCount, budgetCost), maxUnqueuedCost*options.CoreCount
 	p.writes.channel.OnTicket = p.tickets.recordTicket

@@ -18,8 +18,6 @@ const (
 	tokenRenewalBytes = 4 << 10
 	// maxSeparateCallsPerWorker leaves slots for the other workers of its host. Further calls wait.
 	maxSeparateCallsPerWorker = 48
-	// A read that is canceled after minCanceledLatency counts as a slow response, so that the window also shrinks if all reads time out.
-	minCanceledLatency = 500 * time.Millisecond
 )
 
 // separateCall is the dedicatedStream of a unary call. Only a response of over one chunk needs a goroutine.
@@ -67,7 +65,7 @@ func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 		// The credit follows the slot, for which a call can wait as long as a client likes.
 		// The call has already waited for the earlier writes.
 		c.queued.Class, c.skipsCanceledWrites = flow.ClassUnordered, true
-		c.enterLane(flushQueue, c.proxy.separateReads)
+		c.enterLane(flushQueue, c.proxy.separateReads.selectLane(c))
 		return
 	}
 	c.attemptTime = flushQueue.GetPollTime()
@@ -109,8 +107,8 @@ func (c *forwardedCall) prepareStream(flushQueue *rpc.FlushQueue) (l *link, head
 
 // handleResult ends an attempt that has passed nothing on to the client.
 func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, err error) {
-	if err == nil || (c.isCanceled.Load() && flushQueue.GetPollTime()-c.attemptTime >= minCanceledLatency) {
-		c.responseBytes = len(message)
+	if err == nil || (c.isCanceled.Load() && flushQueue.GetPollTime()-c.attemptTime >= minSlowLatency) {
+		c.proxy.separateReads.recordResponse(c, flushQueue.GetPollTime(), len(message))
 	}
 	if err == nil && c.method.convertResponse != nil {
 		message, err = c.method.convertResponse(c.client, message)

@@ -108,7 +108,7 @@ func (r *upstreamResponse) addChunkLocked(flushQueue *rpc.FlushQueue) {
 	switch r.chunks = append(r.chunks, chunk); {
 	case len(r.chunks) == 2 && r.owner != nil:
 		// From here on, the client sets the rate.
-		r.owner.responseBytes = r.totalBytes
+		r.owner.proxy.separateReads.recordResponse(r.owner, flushQueue.GetPollTime(), r.totalBytes)
 		r.owner.returnCredit(flushQueue)
 		go r.owner.streamResponse(r)
 		r.owner = nil
