@@ -33,6 +33,9 @@ So that call must wait behind W1 until the client has answered, or W1 must wait 
 A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite`.
 
 **Still open.** An unnumbered change whose upstream connection ends can still arrive later.
+A change that reaches a frozen upstream, in the 100 ms before the proxy leaves it, holds the later ones until the keepalive ends its connection: `TestKnownIssueChangeOnFrozenUpstreamDelaysLaterChanges`.
+The proxy cannot tell that from a delayed change, so any earlier release trades order for time. Letting a change pass while the first one's client still waits is safe, but does not help the usual caller, who repeats a change after its timeout.
+Numbers for these calls would fix both. They need a new kind of batched request and a new cluster version, and were not built.
 
 **Cost.** In three alternating runs on a busy machine, with PINGs over loopback, the median put of one client took 1.4, 1.6 and 2.0 ms instead of 1.2, 1.2 and 1.6 ms. A read on an idle proxy stayed at 0.5 to 0.7 ms. Beside a client that always writes it took 1.7 to 1.9 ms instead of 0.5 to 0.7 ms, together with [the wait of reads](read-after-timed-out-write.md). Throughput was not measured.
 Each write needs two or three round trips, one on a slow TCP connection a further read, and all later reads and writes of the proxy wait for that. So a slow client that writes delays the others, by up to 1 s. The first write after a TCP connection has become slow takes two more of its round trips. Renewals and the batches of downstream proxies do not wait. A proxy runs one call on users, roles or members at a time.

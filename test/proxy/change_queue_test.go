@@ -1,0 +1,28 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func TestKnownIssueChangeOnFrozenUpstreamDelaysLaterChanges(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	frozen, other := c.StartProxy(), c.StartProxy()
+	other.Pause()
+	conn := dialWithoutRetries(t, c.StartProxyTo([]string{frozen.ClientAddress, other.ClientAddress}).ClientAddress)
+	other.Resume()
+	frozen.Pause()
+	startCall(t, conn, pb.Auth_RoleAdd_FullMethodName, &pb.AuthRoleAddRequest{Name: "first"}, new(pb.AuthRoleAddResponse))
+	testutil.RequireResult(pb.NewKVClient(conn).Put(newContext(t), &pb.PutRequest{Key: []byte("key")}))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	testutil.RequireResult(pb.NewAuthClient(conn).RoleAdd(ctx, &pb.AuthRoleAddRequest{Name: "second"}))(t)
+}
