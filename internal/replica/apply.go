@@ -14,9 +14,6 @@ import (
 // maxUnpublishedBytes bounds the applied entries whose responses and events wait for the end of a group.
 const maxUnpublishedBytes = 128 << 10
 
-// maxHistoryExcessBytes is the excess over Config.HistoryBytes from which a compaction does not wait for the periodic task.
-const maxHistoryExcessBytes = 8 << 20
-
 // maxSpareBuffers and maxSpareEntries bound the entry buffers that are kept for reuse.
 const maxSpareBuffers, maxSpareEntries = 4, 1024
 
@@ -50,9 +47,10 @@ type applyStage struct {
 	snapshotVolume logVolume
 	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
 	minSnapshotIndex uint64
-	// loggedValues were written since the latest periodic capture.
-	loggedValues []loggedValue
-	compaction   compactionWaiter
+	// loggedValues were written since the latest periodic capture. loggedValueBytes is the size of their contents.
+	loggedValues     []loggedValue
+	loggedValueBytes int64
+	compaction       compactionWaiter
 	// ownGroups holds the committed groups of this replica. Those before nextGroupIndex are completed.
 	ownGroups      []*ProposalGroup
 	nextGroupIndex int
@@ -140,7 +138,7 @@ func (a *applyStage) restoreMachine(s *snapshot.Snapshot) error {
 	}
 	membership := s.Membership
 	a.appliedMembership.Store(&membership)
-	a.position, a.checkpoints, a.loggedValues = s.Position, nil, nil
+	a.position, a.checkpoints, a.loggedValues, a.loggedValueBytes = s.Position, nil, nil, 0
 	return nil
 }
 
@@ -247,7 +245,7 @@ func (a *applyStage) publishApplied() {
 	a.appliedIndex.Store(a.position.Index)
 	a.reads = a.completeAppliedReads(a.reads)
 	a.notifySubscribers()
-	if a.machine.GetStore().GetSizes().HistoryBytes > a.config.HistoryBytes+maxHistoryExcessBytes {
+	if a.machine.GetStore().GetSizes().HistoryBytes > a.config.HistoryBytes+a.config.MaxHistoryExcessBytes {
 		a.proposeCompaction()
 	}
 	if needsLogTime && deadline <= a.position.LogTime && a.isLeader() {

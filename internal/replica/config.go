@@ -16,10 +16,11 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultHistoryBytes     = 1 << 30
-	DefaultSnapshotLogBytes = 128 << 20
-	DefaultMaxInflightBytes = 8 << 20
-	DefaultRetainedLogBytes = 32 << 20
+	DefaultHistoryBytes          = 1 << 30
+	DefaultSnapshotLogBytes      = 128 << 20
+	DefaultMaxInflightBytes      = 8 << 20
+	DefaultRetainedLogBytes      = 32 << 20
+	DefaultMaxHistoryExcessBytes = 8 << 20
 )
 
 // Transport carries frames and snapshots to other replicas.
@@ -66,6 +67,8 @@ type Config struct {
 	UseLeaderLease bool
 	// HistoryBytes is the budget that automatic compaction enforces.
 	HistoryBytes int64
+	// MaxHistoryExcessBytes is the excess over HistoryBytes from which a compaction does not wait for the periodic task.
+	MaxHistoryExcessBytes int64
 	// SnapshotLogBytes is the WAL growth that triggers a snapshot, and so bounds the replay at restart.
 	SnapshotLogBytes int64
 	// RetainedLogBytes and MaxInflightBytes are described in raft.Config.
@@ -95,6 +98,7 @@ func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
+	c.MaxHistoryExcessBytes = cmp.Or(c.MaxHistoryExcessBytes, DefaultMaxHistoryExcessBytes)
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, DefaultRetainedLogBytes)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, DefaultMaxInflightBytes)

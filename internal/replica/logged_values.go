@@ -28,6 +28,10 @@ func (a *applyStage) collectLoggedValues(entry *raft.Entry, previousRevision int
 	if revision == previousRevision || int64(len(entry.Data)) < (revision-previousRevision)*minLoggedValueBytes || a.machine.GetVersion() < fsm.Version2 {
 		return
 	}
+	// A listed value stays in memory after it is overwritten, and the next capture can be late. The snapshot writes unlisted values itself.
+	if a.loggedValueBytes >= 2*max(a.config.SnapshotLogBytes, a.config.RetainedLogBytes) {
+		return
+	}
 	offset := 0
 	// The only error is a compaction in the same entry, after which the snapshot writes these values itself.
 	_ = store.ReadHistory(previousRevision+1, revision, func(_, _ []byte) bool { return false }, func(event *kv.Event) bool {
@@ -39,6 +43,7 @@ func (a *applyStage) collectLoggedValues(entry *raft.Entry, previousRevision int
 			return false
 		}
 		a.loggedValues = append(a.loggedValues, loggedValue{event.Value, entry.Index, entry.Term, offset + distance})
+		a.loggedValueBytes += int64(len(event.Value))
 		offset += distance + len(event.Value)
 		return true
 	})

@@ -86,6 +86,24 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 	}
 }
 
+func TestOverwrittenValuesDoNotAccumulateDuringSave(t *testing.T) {
+	const valueBytes = 300_000
+	w := startValueWriter(t, fsm.Version2)
+	w.apply.config.RetainedLogBytes = w.config.SnapshotLogBytes
+	w.periodicSave.isSaving.Store(true)
+	for range 40 {
+		w.putValue("key", valueBytes)
+	}
+	if retainedBytes, maxBytes := countValueBytes(w.apply.loggedValues), 2*w.config.SnapshotLogBytes+valueBytes; retainedBytes > maxBytes {
+		t.Errorf("apply retains %d bytes of values for the next snapshot, expected at most %d", retainedBytes, maxBytes)
+	}
+	w.periodicSave.isSaving.Store(false)
+	w.putValue("other", valueBytes)
+	w.advanceClock(2 * maxSealDelay)
+	w.stepUntilIdle()
+	w.checkValuesAfterPowerLoss()
+}
+
 func TestReferencedValuesSurvivePowerLossAtEveryDirectoryChange(t *testing.T) {
 	w, linkCount := startValueWriter(t, fsm.Version2), 0
 	w.disk.SetFaultHook(func(operation memfs.Operation, _ string) error {

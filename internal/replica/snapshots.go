@@ -70,7 +70,7 @@ func (a *applyStage) startSnapshotIfDue() {
 	if !store.HasPendingDeletion() && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
 		a.snapshotVolume = volume
 		a.enqueueSnapshotTask(snapshotTask{state: a.captureState(), loggedValues: a.loggedValues})
-		a.loggedValues = nil
+		a.loggedValues, a.loggedValueBytes = nil, 0
 	}
 }
 

@@ -7,12 +7,15 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/replica"
 	"quorate/internal/service/api"
+	"quorate/internal/service/watch"
 )
 
 const (
 	minMemoryLimitBytes = 128 << 20
 	// heapPercent of the memory limit is the collector's limit. The rest is for the program's text and the kernel's socket buffers.
 	heapPercent = 90
+	// programBytes covers the resident text of the program, and the excess of the heap over its limit within a cycle.
+	programBytes = 40 << 20
 	// statePercent is the memory of keys and history per accounted byte. Indexes and dead records add a quarter. All of
 	// it can exist twice: while a replica receives a snapshot, or saves or sends one whose keys are being overwritten.
 	statePercent = 250
@@ -21,6 +24,11 @@ const (
 )
 
 func (c *Config) getHeapLimitBytes() int64 { return c.MemoryLimitBytes / 100 * heapPercent }
+
+// getCollectorLimitBytes leaves room for the program's text also where that exceeds a tenth of the limit.
+func (c *Config) getCollectorLimitBytes() int64 {
+	return min(c.getHeapLimitBytes(), c.MemoryLimitBytes-programBytes)
+}
 
 // getOutputBytes returns the limit of the process's budget.Budget.
 func (c *Config) getOutputBytes() int64 { return min(budget.DefaultLimitBytes, c.MemoryLimitBytes/16) }
@@ -36,6 +44,18 @@ func (c *Config) getMaxInflightBytes() int64 {
 
 // getMaxPendingBytes also bounds the puts with which each replica can exceed the quota.
 func (c *Config) getMaxPendingBytes() int64 { return c.MemoryLimitBytes / 32 }
+
+func (c *Config) getMaxHistoryExcessBytes() int64 {
+	return min(replica.DefaultMaxHistoryExcessBytes, c.MemoryLimitBytes/128)
+}
+
+// getWatchLimits gives watches at most a quarter of the memory that a full replica with the smallest limit does not need.
+func (c *Config) getWatchLimits() watch.Limits {
+	const fullReplicaBytes, watchesPerMiB = 96 << 20, 512
+	limits := watch.GetDefaultLimits(int(c.getOutputBytes()))
+	limits.WatchesPerProcess = min(limits.WatchesPerProcess, int((c.MemoryLimitBytes-fullReplicaBytes)>>20)*watchesPerMiB)
+	return limits
+}
 
 // fitMemoryLimit gives the sizes that are zero their defaults, which MemoryLimitBytes can hold at their peak.
 // docs/configuration.md has the formula.

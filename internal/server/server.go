@@ -121,7 +121,7 @@ func runMember(ctx context.Context, config Config, coreCount int) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
-	memory.LimitHeap(config.getHeapLimitBytes())
+	memory.LimitHeap(config.getCollectorLimitBytes())
 	go memory.TuneCollector(ctx)
 	if err := s.startPollers(ctx); err != nil {
 		return err
@@ -158,29 +158,30 @@ func (s *server) openReplica(identity raft.Identity) error {
 	}
 	s.membershipRecord.selectCluster(identity)
 	s.replica, err = replica.Open(replica.Config{
-		ClusterID:          identity.ClusterID,
-		MemberID:           identity.MemberID,
-		InitialMembership:  identity.Membership,
-		InitialCommitBound: identity.CommitBound.MergeWith(s.membershipRecord.CommitBound),
-		FS:                 vfs.OS,
-		DataDirectory:      s.config.DataDirectory,
-		Witness:            witness,
-		Transport:          s.transport,
-		Zone:               s.config.Zone,
-		LeaderZone:         s.config.LeaderZone,
-		Logger:             s.config.Logger,
-		ElectionTimeout:    s.config.ElectionTimeout,
-		UseLeaderLease:     s.config.UseLeaderLease,
-		HistoryBytes:       s.config.HistoryBytes,
-		RetainedLogBytes:   s.config.getRetainedLogBytes(),
-		MaxInflightBytes:   s.config.getMaxInflightBytes(),
-		MaxPendingBytes:    s.config.getMaxPendingBytes(),
-		SnapshotLogBytes:   s.config.SnapshotLogBytes,
-		WAL:                wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
-		Snapshots:          snapshot.Options{ObserveLoad: s.prefaultForLoad},
-		ObserveSync:        s.syncLatency.Observe,
-		ObserveInstall:     memory.ScheduleRelease,
-		ObserveMembership:  s.recordMembership,
+		ClusterID:             identity.ClusterID,
+		MemberID:              identity.MemberID,
+		InitialMembership:     identity.Membership,
+		InitialCommitBound:    identity.CommitBound.MergeWith(s.membershipRecord.CommitBound),
+		FS:                    vfs.OS,
+		DataDirectory:         s.config.DataDirectory,
+		Witness:               witness,
+		Transport:             s.transport,
+		Zone:                  s.config.Zone,
+		LeaderZone:            s.config.LeaderZone,
+		Logger:                s.config.Logger,
+		ElectionTimeout:       s.config.ElectionTimeout,
+		UseLeaderLease:        s.config.UseLeaderLease,
+		HistoryBytes:          s.config.HistoryBytes,
+		MaxHistoryExcessBytes: s.config.getMaxHistoryExcessBytes(),
+		RetainedLogBytes:      s.config.getRetainedLogBytes(),
+		MaxInflightBytes:      s.config.getMaxInflightBytes(),
+		MaxPendingBytes:       s.config.getMaxPendingBytes(),
+		SnapshotLogBytes:      s.config.SnapshotLogBytes,
+		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
+		Snapshots:             snapshot.Options{ObserveLoad: s.prefaultForLoad},
+		ObserveSync:           s.syncLatency.Observe,
+		ObserveInstall:        memory.ScheduleRelease,
+		ObserveMembership:     s.recordMembership,
 	})
 	return err
 }

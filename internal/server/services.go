@@ -36,6 +36,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	watchHub := api.RegisterWatch(watchCtx, router, backend, watch.Options{
 		StallTimeout:     s.config.WatchStallTimeout,
 		ProgressInterval: s.config.WatchProgressInterval,
+		Limits:           s.config.getWatchLimits(),
 		Logger:           s.config.Logger,
 	})
 	api.RegisterAuth(router, backend)
