@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"os/exec"
 	"slices"
-	"syscall"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,26 +17,9 @@ import (
 	"quorate/test/cluster"
 )
 
-// rerunInNetworkNamespace returns true after the test has run again in a new namespace, whose loopback interface serves 10.9.0.0/24.
-func rerunInNetworkNamespace(t *testing.T) bool {
-	const variable = "IS_IN_NETWORK_NAMESPACE"
-	if os.Getenv(variable) != "" {
-		return false
-	}
-	if _, err := exec.LookPath("ip"); err != nil || os.Geteuid() != 0 {
-		t.Skip("a network namespace needs root and iproute2")
-	}
-	command := exec.Command("sh", "-c", `ip link set lo up && ip address add 10.9.0.254/24 dev lo && exec "$0" -test.run "^$1\$"`, os.Args[0], t.Name())
-	command.Env, command.SysProcAttr = append(os.Environ(), variable+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v:\n%s", err, output)
-	}
-	return true
-}
-
 func TestServerOnlyTLSRefusesOpenConnectionAfterAuthDisable(t *testing.T) {
 	t.Parallel()
-	if rerunInNetworkNamespace(t) {
+	if cluster.RerunInNetworkNamespace(t) {
 		return
 	}
 	c := cluster.New(t, cluster.Options{UseTLS: true, GetHost: func(index int) string { return fmt.Sprint("10.9.0.", index+1) }})

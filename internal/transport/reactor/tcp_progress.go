@@ -1,6 +1,10 @@
 package reactor
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // TCPProgress holds the kernel's counters of a connection. They advance even while its poller is busy.
 type TCPProgress struct {
@@ -15,4 +19,19 @@ func (s *Stream) ReadTCPProgress() (TCPProgress, error) {
 		return TCPProgress{}, err
 	}
 	return TCPProgress{ReceivedBytes: info.Bytes_received, AcknowledgedBytes: info.Bytes_acked, HasUnacknowledgedOutput: info.Unacked > 0 || info.Notsent_bytes > 0}, nil
+}
+
+// IsOutputCongested reports whether the network holds up the output. It is false if only the receiver's window does, and for a Unix socket.
+func (s *Stream) IsOutputCongested() bool {
+	// minQueueingDelay exceeds Linux's usual delay of an acknowledgment.
+	const stateOpen, minQueueingDelay = 0, 100 * time.Millisecond
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return false
+	}
+	if info.Unacked == 0 {
+		// A full queue of this machine has dropped the output.
+		return info.Notsent_bytes > 0 && info.Snd_wnd >= min(info.Notsent_bytes, info.Snd_mss)
+	}
+	return info.Ca_state != stateOpen || (time.Duration(info.Rtt)-time.Duration(info.Min_rtt))*time.Microsecond >= minQueueingDelay
 }

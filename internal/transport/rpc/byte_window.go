@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	h2 "golang.org/x/net/http2"
@@ -25,8 +24,6 @@ const (
 	maxPauseDuration = time.Second
 	// A round trip that exceeds the base by less than minQueueingDelay has met no queue.
 	minQueueingDelay = 40 * time.Millisecond
-	// minOverdueCount overdue probes within minLimitDuration indicate a shared bottleneck.
-	minOverdueCount = 3
 )
 
 // byteWindow bounds the message bytes in flight on a connection that has had a LeaseKeepAlive stream. The connection's mutex guards it.
@@ -38,12 +35,16 @@ type byteWindow struct {
 	sentBytes, grantedBytes int
 	probeTime               time.Duration
 	isProbing               bool
+	// isClientBusy means that the probe is overdue although the link is not slow.
+	isClientBusy bool
 	// The probe is overdue at overdueTime, the next round starts at resumeTime, and the limit ends at endTime. Each may be 0 for never.
 	overdueTime, resumeTime, endTime time.Duration
 	// waitingStreamIDs lists the unary calls whose request may need credit. It may name ended streams. Only the poller uses it.
 	waitingStreamIDs []uint32
 	// unacknowledgedCount is the number of its SETTINGS frames in flight.
 	unacknowledgedCount int
+	// nextReportTime keeps one slow link from counting as several.
+	nextReportTime time.Duration
 }
 
 func (w *byteWindow) getWakeTime(latestTime time.Duration) time.Duration {
@@ -96,10 +97,9 @@ func (c *connection) sendByteProbeLocked() {
 		return
 	}
 	c.output.AppendPing(0, byteWindowPayload)
-	if w.isProbing, w.probeTime = true, clock.ReadMonotonic(); w.size == 0 {
-		w.overdueTime = w.probeTime + c.callWindow.baseRoundTripTime + targetRoundTripTime
-		c.notifyPollerLocked()
-	}
+	w.isProbing, w.probeTime = true, clock.ReadMonotonic()
+	w.overdueTime = w.probeTime + c.callWindow.baseRoundTripTime + targetRoundTripTime
+	c.notifyPollerLocked()
 }
 
 // getWindowReduction returns by how much the receive window that the client knows is below each stream's receiveWindowBytes.
@@ -183,18 +183,18 @@ func (c *connection) grantInputCreditLocked(flushQueue *FlushQueue) {
 
 func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 	w, now := &c.byteWindow, c.socket.GetPollTime()
-	wasProbing := w.isProbing
-	if w.isProbing, w.overdueTime = false, 0; !wasProbing || w.size == 0 {
+	wasProbing, wasClientBusy := w.isProbing, w.isClientBusy
+	if w.isProbing, w.isClientBusy, w.overdueTime = false, false, 0; !wasProbing || w.size == 0 {
 		return
 	}
 	switch delay := now - w.probeTime - c.callWindow.baseRoundTripTime - flushQueue.GetInputDelay(); {
+	case delay < minQueueingDelay || wasClientBusy:
+		w.size *= 2
 	case delay > targetRoundTripTime:
 		w.size = max(w.size/2, minByteWindow)
 		w.sentBytes, w.grantedBytes, w.resumeTime, w.endTime = w.size, w.size, now+min(delay, maxPauseDuration), now+byteLimitDuration
 		c.socket.ScheduleTimer(w.resumeTime)
 		return
-	case delay < minQueueingDelay:
-		w.size *= 2
 	default:
 		w.size, w.endTime = w.size+w.size/8, now+byteLimitDuration
 	}
@@ -208,43 +208,17 @@ func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 func (c *connection) handleByteWindowTimerLocked(flushQueue *FlushQueue, now time.Duration) {
 	switch w := &c.byteWindow; {
 	case w.getWakeTime(now+1) > now:
-	case w.size == 0 && c.socket.HasUnreadInput():
+	case w.overdueTime != 0 && w.overdueTime <= now && c.socket.GetUnreadBytes() > 0:
 		// The ACK may be waiting for this process, and not for the link.
 		w.overdueTime = now + targetRoundTripTime/4
-	case w.size == 0:
-		c.startByteLimitLocked(flushQueue)
-		c.server.reportOverdueProbe(now)
+	case w.overdueTime != 0 && w.overdueTime <= now:
+		w.overdueTime = 0
+		c.handleOverdueProbeLocked(flushQueue)
 	case w.resumeTime != 0:
 		c.startRoundLocked(flushQueue)
 	case w.isProbing:
 		w.endTime = now + maxPauseDuration
 	default:
 		c.setByteLimitLocked(flushQueue, 0)
-	}
-}
-
-// overdueProbes counts a server's overdue probes since startTime.
-type overdueProbes struct {
-	mutex     sync.Mutex
-	startTime time.Duration
-	count     int
-}
-
-// reportOverdueProbe limits all connections that renew leases once several are slow. What the others would send
-// before their own probes are overdue can occupy a shared link for seconds. On a fast link, the limit ends within ten round trips.
-func (server *Server) reportOverdueProbe(now time.Duration) {
-	probes := &server.overdueProbes
-	probes.mutex.Lock()
-	defer probes.mutex.Unlock()
-	if now-probes.startTime > minLimitDuration {
-		probes.startTime, probes.count = now, 0
-	}
-	if probes.count++; probes.count == minOverdueCount {
-		go server.updateConnections(func(c *connection) {
-			if c.byteWindow.isEnabled {
-				c.isLimitRequested = true
-				c.notifyPollerLocked()
-			}
-		})
 	}
 }

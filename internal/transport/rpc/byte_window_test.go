@@ -2,8 +2,11 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	h2 "golang.org/x/net/http2"
@@ -16,21 +19,40 @@ import (
 
 const renewalStreamID, transferStreamID, firstRoundLimitBytes = 1, 5, 4 << 10
 
-// startLimitedPeer delays the ACK of a probe until the server lowers the stream window, which it returns.
-func startLimitedPeer(t *testing.T) (peer *rawPeer, windowBytes int) {
+// startProbedPeer returns the payload of a probe that it has not acknowledged.
+func startProbedPeer(t *testing.T, network, address string) (peer *rawPeer, probePayload [8]byte) {
 	service := newTestService()
 	service.router.HandleStream(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(_ *FlushQueue, stream ServerStream) Receiver {
 		return &echoReceiver{stream: stream, closeErrors: make(chan error, 1)}
 	})
-	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
+	socket := testutil.RequireResult(net.Listen(network, address))(t)
 	serveTestService(t, service, socket, listener.Options{})
-	peer = newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()), h2.Setting{ID: h2.SettingInitialWindowSize, Val: 1 << 30})
+	peer = newRawPeer(t, dialNetwork(t, network, socket.Addr().String()), h2.Setting{ID: h2.SettingInitialWindowSize, Val: 1 << 30})
 	_ = peer.framer.WriteWindowUpdate(0, 1<<30)
 	peer.readStreamLimit()
 	_ = peer.framer.WriteSettingsAck()
 	peer.writeFrames(encodeHeadersFrame(renewalStreamID, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName), encodeCall(3, "/test/Generate", encodeSize(20_000)))
-	probePayload := readFrameOfType[*h2.PingFrame](peer).Data
+	return peer, readFrameOfType[*h2.PingFrame](peer).Data
+}
+
+// simulateBacklog sends frames until stop is called, as a full link does that holds the ACK of a probe behind them.
+func (p *rawPeer) simulateBacklog() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			p.writeFrames(encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(1)))
+		}
+	})
+	return func() { cancel(); sender.Wait() }
+}
+
+// startLimitedPeer delays the ACK of a probe until the server lowers the stream window, which it returns.
+func startLimitedPeer(t *testing.T) (peer *rawPeer, windowBytes int) {
+	peer, probePayload := startProbedPeer(t, "unix", "")
+	stopBacklog := peer.simulateBacklog()
 	window, hasWindow := readFrameOfType[*h2.SettingsFrame](peer).Value(h2.SettingInitialWindowSize)
+	stopBacklog()
 	if !hasWindow || window > firstRoundLimitBytes {
 		t.Fatalf("the stream window after an overdue probe is %d (present: %t), expected at most %d", window, hasWindow, firstRoundLimitBytes)
 	}
@@ -87,4 +109,39 @@ func TestLargeCallOfSlowConnectionCompletesAndLimitEnds(t *testing.T) {
 	if !bytes.Equal(response, expected) {
 		t.Fatalf("the response of %d bytes differs from the request of %d", len(response), len(expected))
 	}
+}
+
+// requireResponseWithinRounds acknowledges each probe late, as a client does whose event loop runs long tasks.
+func (p *rawPeer) requireResponseWithinRounds(t *testing.T, maxRoundCount int) {
+	const responseBytes, taskDuration = 100_000, 600 * time.Millisecond
+	p.writeFrames(encodeCall(transferStreamID, "/test/Generate", encodeSize(responseBytes)))
+	for receivedBytes, roundCount := 0, 1; receivedBytes < responseBytes; {
+		switch frame := testutil.RequireResult(p.framer.ReadFrame())(t).(type) {
+		case *h2.PingFrame:
+			if roundCount++; roundCount > maxRoundCount {
+				t.Fatalf("%d of %d bytes arrived in %d rounds, expected all", receivedBytes, responseBytes, maxRoundCount)
+			}
+			time.Sleep(taskDuration)
+			_ = p.framer.WritePing(true, frame.Data)
+		case *h2.DataFrame:
+			if frame.StreamID == transferStreamID {
+				receivedBytes += len(frame.Data())
+			}
+		}
+	}
+}
+
+func TestBusyClientOnIdleLinkIsNotLimited(t *testing.T) {
+	t.Parallel()
+	peer, probePayload := startProbedPeer(t, "tcp", "127.0.0.1:0")
+	time.Sleep(time.Second)
+	_ = peer.framer.WritePing(true, probePayload)
+	// The response contains one probe.
+	peer.requireResponseWithinRounds(t, 2)
+}
+
+func TestRoundsGrowWhenOnlyClientDelaysThem(t *testing.T) {
+	t.Parallel()
+	peer, _ := startLimitedPeer(t)
+	peer.requireResponseWithinRounds(t, 15)
 }

@@ -44,15 +44,23 @@ func TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit(t *testing.T) {
 
 // startRenewingPeer acknowledges the preface after prefaceDelay, opens a keepalive stream and makes callCount calls.
 func startRenewingPeer(t *testing.T, callCount int, prefaceDelay time.Duration) (*rawPeer, []byte) {
+	return connectRenewingPeer(t, startRenewalService(t), callCount, prefaceDelay)
+}
+
+func startRenewalService(t *testing.T) (address string) {
 	service := newTestService()
 	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
 	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
 	serveTestService(t, service, socket, listener.Options{})
-	peer := newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()))
+	return socket.Addr().String()
+}
+
+func connectRenewingPeer(t *testing.T, address string, callCount int, prefaceDelay time.Duration, headerPairs ...string) (*rawPeer, []byte) {
+	peer := newRawPeer(t, dialNetwork(t, "unix", address))
 	acknowledgment := encodeFrame(h2.FrameSettings, h2.FlagSettingsAck, 0, nil)
 	peer.readStreamLimit()
 	time.Sleep(prefaceDelay)
-	frames := [][]byte{acknowledgment, encodeHeadersFrame(1, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName)}
+	frames := [][]byte{acknowledgment, encodeHeadersFrame(1, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, headerPairs...)}
 	for index := range uint32(callCount) {
 		frames = append(frames, encodeCall(3+2*index, "/test/Generate", encodeSize(0)))
 	}
@@ -68,6 +76,14 @@ func TestProbeOfDistantConnectionIsOverdueLater(t *testing.T) {
 	peer.readStreamLimit()
 	if limit, elapsed := peer.readStreamLimit(), time.Since(startTime); limit != 0 || elapsed < 2*roundTripTime+overdueTime*3/4 {
 		t.Fatalf("the limit became %d after %v, expected 0 after two round trips of %v and %v", limit, elapsed, roundTripTime, overdueTime)
+	}
+}
+
+func TestCCoreClientGetsNoStreamLimit(t *testing.T) {
+	t.Parallel()
+	peer, _ := connectRenewingPeer(t, startRenewalService(t), 200, 0, "user-agent", "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)")
+	if probeLimit, overdueLimit := peer.readStreamLimit(), peer.readStreamLimit(); probeLimit != 1<<16 || overdueLimit != probeLimit {
+		t.Fatalf("the limits without an acknowledgment are %d and %d, expected %d twice", probeLimit, overdueLimit, 1<<16)
 	}
 }
 

@@ -42,7 +42,9 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	target, httpStatus, err := c.parseRequestHeaders(s, headers)
 	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary && !s.isPlainHTTP
 	s.refusalObserver = target.refusalObserver
-	c.socket.CarriesRenewals = c.socket.CarriesRenewals || s.carriesRenewals
+	if s.carriesRenewals {
+		c.socket.CarriesRenewals, c.callWindow.isProbeOnly = true, c.callWindow.isProbeOnly || usesCCore(headers)
+	}
 
 	c.mutex.Lock()
 	c.lastStreamID = streamID

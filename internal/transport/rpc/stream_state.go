@@ -100,7 +100,9 @@ func (s *stream) recycleStream() {
 
 func (c *connection) addStreamLocked(s *stream) {
 	s.sendWindowBytes = c.peerStreamWindowBytes
-	c.streams.AddStream(s.id, s)
+	if c.streams.AddStream(s.id, s); s.carriesRenewals {
+		c.callWindow.renewalStreamCount++
+	}
 	if s.deadline < c.earliestDeadline {
 		c.earliestDeadline = s.deadline
 		c.notifyPollerLocked()
@@ -109,7 +111,9 @@ func (c *connection) addStreamLocked(s *stream) {
 
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
-	c.streams.RemoveStream(s.id)
+	if c.streams.RemoveStream(s.id); s.carriesRenewals {
+		c.callWindow.renewalStreamCount--
+	}
 	c.releaseStreamLocked()
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
