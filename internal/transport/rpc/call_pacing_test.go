@@ -31,6 +31,8 @@ func startPausedPeer(t *testing.T) (peer *rawPeer, acknowledgment []byte) {
 	for _, stopBacklog := range stoppers {
 		stopBacklog()
 	}
+	// A prompt acknowledgment would show that the connection does not share the congestion.
+	time.Sleep(200 * time.Millisecond)
 	// The probe, the closed window, the byte limit and perhaps a tentative limit are unacknowledged. Surplus acknowledgments are ignored.
 	peer.writeFrames(bytes.Repeat(acknowledgment, 5))
 	for peer.readStreamLimit() == 0 {
