@@ -11,7 +11,7 @@ A smaller window does not help: grpc-go passes a free stream to its oldest waiti
 Deferring the expiry on the leader was considered and would not help. etcd's client ends its session by itself when no response has arrived for one TTL.
 
 **Fix.** At a shared bottleneck, each connection that renews leases gets a call rate, and its window is closed while it is ahead of that rate.
-Three slow links within 2 s close all those windows at once. So does a lasting input delay of 500 ms, for the sockets with a backlog.
+Three slow links within 2 s, or a queue that ten connections meet, close all those windows at once. So does a lasting input delay of 500 ms, for the sockets with a backlog.
 A rate starts at an eighth of the connection's, doubles each second until a probe meets a queue, and then rises by an eighth or falls by a third.
 A server also probes up to 20 light connections a second, because 80 clients with 16 calls a second each filled a link before any of them counted as busy.
 
@@ -28,7 +28,8 @@ Each cell is one run on a shared machine.
 - A rate that halved at each overdue probe of its own connection took 8 s to converge, and lost 2 leases.
 - Reading the thread's CPU clock every 100 µs, so that the kernel throttles a poller before it runs up a debt, lost no fewer leases.
 - Doubling again after eight prompt rounds caused a second wave, with renewals of 5.7 s.
-- Announcing a window of two calls first, and only to connections with recent calls, once lost all 80 sessions on 100 KB/s. The calls of some had never reached the server, and the frame that would have closed their window waited for a retransmission.
+- Waiting for three overdue probes once took 4.5 s on 100 KB/s. The connections that the link had stalled were never probed, and the others only saw its queue of 100 ms.
+- Announcing a window of two calls first, and only to connections with recent calls, lost a lease there. The calls of some had never reached the server, and the frame that would have closed their window waited for a retransmission.
 - Reducing a rate at any queue of 80 ms was dropped by reasoning: one client's own large messages would have kept it at the lowest rate for ever.
 
 **Cost.** A paced call waits up to 3 s in its client, or 10 s while a poller stays saturated. After a stall of the network or the server that looks like an overload, a busy client needs about 3 s to regain its rate.

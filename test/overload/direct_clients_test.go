@@ -61,13 +61,13 @@ func (d directClients) requireBurstIsSurvived(t *testing.T, callRate, minSuccess
 
 // shapeLink limits each direction of the loopback traffic of address, with a queue of 100 ms that drops packets.
 func shapeLink(t *testing.T, address string, bytesPerSecond int) {
-	_, port, _ := net.SplitHostPort(address)
+	host, port, _ := net.SplitHostPort(address)
 	commands := []string{"ip link set lo mtu 1500 gso_max_size 1500", "tc qdisc add dev lo root handle 1: htb"}
-	for index, field := range []string{"dport", "sport"} {
+	for index, match := range []string{"dst %s match ip dport %s", "src %s match ip sport %s"} {
 		commands = append(commands,
 			fmt.Sprintf("tc class add dev lo parent 1: classid 1:%d htb rate %dbps quantum 1514", index+1, bytesPerSecond),
 			fmt.Sprintf("tc qdisc add dev lo parent 1:%d bfifo limit %d", index+1, bytesPerSecond/10),
-			fmt.Sprintf("tc filter add dev lo parent 1: protocol ip u32 match ip %s %s 0xffff flowid 1:%d", field, port, index+1))
+			fmt.Sprintf("tc filter add dev lo parent 1: protocol ip u32 match ip %s 0xffff flowid 1:%d", fmt.Sprintf(match, host, port), index+1))
 	}
 	if output, err := exec.Command("sh", "-c", strings.Join(commands, " && ")).CombinedOutput(); err != nil {
 		t.Fatalf("shape the link, which needs htb and u32 in the kernel: %v: %s", err, output)
@@ -81,7 +81,7 @@ func TestSmallCallsOnLinkThatDropsPacketsLoseNoLease(t *testing.T) {
 		return
 	}
 	// The link carries about 280 calls a second.
-	const clientCount, ttlSeconds, linkBytesPerSecond, callRate, minSuccessRate = 80, 15, 100_000, 1300, 60
+	const clientCount, ttlSeconds, linkBytesPerSecond, callRate, minSuccessRate = 80, 15, 100_000, 1300, 100
 	c := cluster.Start(t, cluster.Options{UseTLS: true})
 	address := c.StartProxy().ClientAddress
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, address)

@@ -208,6 +208,7 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	default:
 		w.size += (w.size + 3) / 4
 	}
+	c.recordLinkDelayLocked(linkDelay)
 	c.adjustCallRateLocked(linkDelay, flushQueue.GetInputDelay())
 	switch w.isTentative = false; {
 	case w.size == 0 && !wasClosed && !wasLimited:
