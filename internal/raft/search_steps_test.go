@@ -251,8 +251,9 @@ func (s *searchState) checkReads(scratch *searchState) {
 			}
 			scratch.runUntilIdle(connected)
 			for _, id := range connected.listIDs() {
-				m := scratch.getMachine(id)
-				if sequence, readIndex := m.GetConfirmedRead(); sequence == m.reads.requestedSequence && readIndex < committedIndex {
+				// A replaced process has a confirmed read from before its replacement.
+				earlierSequence, _ := s.getMachine(id).GetConfirmedRead()
+				if sequence, readIndex := scratch.getMachine(id).GetConfirmedRead(); sequence != earlierSequence && readIndex < committedIndex {
 					panic(fmt.Sprintf("linearizability violated at node %d, connected to %v: read index is %d, expected %d", id, connected.listIDs(), readIndex, committedIndex))
 				}
 			}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -56,6 +58,26 @@ func TestWriteCommandsReportUnknownOutcome(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), "may or may not have been applied") {
 				t.Errorf("error of %q after %v is %v, expected an unknown outcome", commandLine, code, err)
 			}
+		}
+	}
+}
+
+func TestWriteCommandsReportUnknownOutcomeAfterTimeout(t *testing.T) {
+	t.Parallel()
+	for _, commandLine := range []string{"put key value", "del key", "lock job --break 2"} {
+		var isReceived atomic.Bool
+		address := startFakeServer(t, func(string, grpc.ServerStream) error {
+			isReceived.Store(true)
+			<-t.Context().Done()
+			return nil
+		})
+		var err error
+		// On a busy machine, a short timeout can expire before the write is sent.
+		for timeout := time.Second; !isReceived.Load() && timeout < cluster.Timeout; timeout *= 4 {
+			_, err = cluster.RunQuorate(append(strings.Fields(commandLine), "--endpoints", address, "--timeout", timeout.String())...)
+		}
+		if err == nil || !strings.Contains(err.Error(), "may or may not have been applied") {
+			t.Errorf("error of %q without a response is %v, expected an unknown outcome", commandLine, err)
 		}
 	}
 }

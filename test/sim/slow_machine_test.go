@@ -202,13 +202,21 @@ func (s *scenario) slowDownEachLeader(fault slowdown, duration time.Duration) {
 }
 
 func TestOverloadMovesLeadershipOnlyOnce(t *testing.T) {
+	checkOverloadMovesLeadershipOnce(t, 3*time.Second)
+}
+
+func TestLeadershipStaysAfterOverload(t *testing.T) {
+	checkOverloadMovesLeadershipOnce(t, 6*time.Second)
+}
+
+func checkOverloadMovesLeadershipOnce(t *testing.T, healthyDuration time.Duration) {
 	runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
 		s.requireLeaderChanges(1, 1, func() {
 			for range 8 {
 				s.slowDownEachLeader(slowdowns["delay"], 6*time.Second)
 				s.slowDownEachLeader(slowdown{}, 2*time.Second)
 			}
-			s.runFor(3 * time.Second)
+			s.runFor(healthyDuration)
 		})
 		s.findLeader().setSlowdown(slowdowns["delay"])
 		s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
