@@ -56,4 +56,5 @@ Between machines at 300,000 writes a second, an erased replica's snapshot of 3.2
 | Keep the follower's entries without a limit | A follower that responds but never catches up would fill the leader's disk. Not built |
 | **Pin the follower's entries, up to 16 times the setting** | The pinned index follows its acknowledgments, so the WAL shrinks during the catch-up |
 
-The case is reproduced in the simulator. It was not measured again between machines.
+The case is reproduced in the simulator. It was not measured again between machines. On one machine, with a core per replica, an erased follower needed one snapshot
+and 3.5 s beside 74,000 puts a second, and one snapshot and 8 s beside transactions of 81 MB/s (one run each).

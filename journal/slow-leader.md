@@ -63,12 +63,24 @@ Wrong guess: that every change should lengthen the successor's probation. Four r
 A second one: that short stalls predict the next leader's. After several slow leaders, a freeze took 580-790 ms. The tolerance now ends once the stalled member is slow as a follower too,
 or its successor has passed its probation. The same sequence then gave 175 and 202 ms.
 
-These remedies had two costs, which were later reduced. Both changes were tested in the simulator only.
+These remedies had two costs, which were later reduced. The second change was tested in the simulator only.
 
 | Cost | Change | Test |
 |---|---|---|
 | A leader that was stalled for under 45% of the time stayed | 20% suffices if it lasts for 5 s, and a majority is within 3 ms and stalls for under 4%. A leader that alone has that much steal or load now costs an election | `TestLeaderThatStallsAQuarterOfTheTimeIsReplaced`, `TestSlightlyBusyMachineKeepsLeaderWithSustainedStalls` |
 | A leader whose own fault began within 3 s of replacing a slow one stayed for 96 s | Overload leaves a former leader. If that one is still slow after 5 s, the probation ends | `TestSlowSuccessorOfSlowLeaderIsReplaced` |
+
+The first was compared with `0f4185e` on three real replicas, each on its own core, under the closed loop of `quorate-bench` for 30 or 40 s. One run each:
+
+| Load | CPU quota of each replica | Elections with `0f4185e` | With the change |
+|---|---|---|---|
+| `get` or `bulk` on the leader, `put` on all | None | 0 | 0 |
+| `put` on all | 0.25 or 0.6 | 0 | 0 |
+| `bulk` on all | 0.5 | 0 | 0 |
+| `get` on the leader | 0.7 | 0 | 1 |
+| `put` on the leader | 0.25 | 1 | 1 |
+
+So a leader that only saturates its core stays. One that exhausts a quota of 0.7 cores while the followers idle is replaced once.
 
 A failed probation now doubles the next one instead of itself. `TestOverloadMovesLeadershipOnlyOnce` therefore has its original pause of 3 s again, and two other scenarios run in their original form too.
 

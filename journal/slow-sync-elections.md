@@ -19,4 +19,4 @@ After a failed campaign, the next starts two or three syncs later.
 
 ## Tests
 
-`TestElectionWithSlowSyncsEndsAfterFewSyncs`, with a mutation.
+`TestElectionWithSlowSyncsEndsAfterFewSyncs`, with a mutation. In `TestClusterRecoversWhileSyncsTakeUpToElectionTimeout`, syncs of up to an election timeout last through a restart, an erased disk, a reboot of all replicas and the final checks.

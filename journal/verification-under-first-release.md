@@ -24,3 +24,11 @@ The replica still gave up its witness, so with another replica down the cluster 
 the end of its log, because it ran as the member after those. A later one, or any count, still revokes the witness. That costs nothing.
 
 `TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade` failed with `237f258` before. `TestWitnessOfFirstReleaseHoldsOnlyIfLogCoversVerification` also covers an old disk.
+
+## After a rollback (open)
+
+A tester found that a replica still loses its witness if it was upgraded, rolled back to `237f258`, rebooted, and is then upgraded again. It catches up as after any reboot, but with another voter down the cluster waits for `trust-disk`.
+
+The suspected cause was the stale verification on its disk. Marking that as stale by the WAL's disk ID changed nothing, because the start has invalidated the witness before: the disk has a
+[pointer file](witness-binding.md) and the witness no binding. That is also the state of an old copy of a disk whose member has since run with another witness directory, so the check stays.
+`TestKnownIssueRebootAfterRollbackToFirstReleaseCostsWitness` shows it.

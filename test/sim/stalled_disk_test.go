@@ -87,3 +87,31 @@ func TestElectionWithSlowSyncsEndsAfterFewSyncs(t *testing.T) {
 		}
 	}
 }
+
+// The random runs end such syncs with their faults. Here they last through the final check of the recovery.
+func TestClusterRecoversWhileSyncsTakeUpToElectionTimeout(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]clusterConfig{"3 replicas": threeReplicas, "5 replicas": fiveReplicas} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, config, func(s *scenario, nodes []*node) {
+				s.candidates, s.config.maxSyncDelay = nodes, s.config.electionTimeout
+				for _, injectFault := range []func(){
+					func() {},
+					func() { s.findLeader().restartProcess() },
+					func() { s.findLeader().restartWithDisk(s.newEmptyDisk()) },
+					func() {
+						for _, n := range nodes {
+							n.rebootMachine()
+							n.startProcess()
+						}
+					},
+				} {
+					s.waitUntil("a leader", func() bool { return s.findLeader() != nil })
+					injectFault()
+					s.requireService(&s.checker.membership)
+				}
+			})
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -37,6 +38,22 @@ func TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade(t *testing.T)
 		cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
 		upgradeReplicas(follower)
 	})
+}
+
+// After the reboot the first release writes a witness without its binding, which the next start therefore invalidates.
+func TestKnownIssueRebootAfterRollbackToFirstReleaseCostsWitness(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := releases[0].startCluster(t, cluster.Options{})
+	follower := c.Replicas[2]
+	upgradeReplicas(c.Replicas...)
+	follower.Stop()
+	follower.RemoveWitness()
+	follower.CommandPrefix = releases[0].getCommandPrefix(t)
+	c.StartAll()
+	c.Replicas[1].Stop()
+	cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
+	upgradeReplicas(follower)
 }
 
 // moveMember gives the member of former a new address, and returns the stopped replica for it.
