@@ -182,7 +182,7 @@ func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) er
 	switch err = send(ctx, l); {
 	case outcome.IsOtherCluster(err):
 		l.isBroken.Store(true)
-	case c.login.Name != "" && hasStatus(err, tokenErrors...):
+	case c.login.Name != "" && hasStatus(err, outcome.TokenErrors...):
 		l.cluster.token.CompareAndSwap(token, nil)
 		return newRefusalError(rpctypes.ErrorDesc(err))
 	case c.login.Name != "" && *token == "" && hasStatus(err, rpctypes.ErrGRPCPermissionDenied):

@@ -6,15 +6,11 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv/outcome"
 )
-
-// tokenErrors refuse a request that a new token may authorize.
-var tokenErrors = []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCAuthOldRevision}
 
 // newRefusalError returns the transient error of an attempt that the client knows not to have been executed.
 func newRefusalError(reason string) error {

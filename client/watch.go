@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv/outcome"
 )
 
 const (
@@ -154,7 +156,7 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 		case response.CompactRevision > 0:
 			return rpctypes.ErrCompacted
 		case response.Canceled:
-			return convertCancelReason(response.CancelReason)
+			return outcome.ConvertCancelReason(response.CancelReason)
 		case !isCreated:
 			if err := w.detectRollback(ctx, l, response.GetHeader().GetRevision()); err != nil {
 				return err
@@ -173,19 +175,6 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 			return nil
 		}
 	}
-}
-
-// convertCancelReason returns the status whose text a canceled watch reports.
-func convertCancelReason(reason string) error {
-	if refusal := status.Error(codes.ResourceExhausted, reason); isTransient(refusal) {
-		return refusal
-	}
-	for _, known := range slices.Concat(tokenErrors, []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCRequestTooManyRequests}) {
-		if reason == known.Error() || reason == rpctypes.ErrorDesc(known) {
-			return known
-		}
-	}
-	return status.Error(codes.PermissionDenied, "watch canceled: "+reason)
 }
 
 func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) (isDone bool) {

@@ -144,6 +144,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
+| [lock-watch-refusal](lock-watch-refusal.md) | A waiting `Lock` reported every refused watch as a missing permission |
 | [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
 | [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |

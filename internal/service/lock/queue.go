@@ -9,10 +9,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/service/watch"
@@ -212,8 +211,7 @@ func (s *Service) watchQueue(ctx context.Context, current *queue, reader *conten
 		case response.CompactRevision > 0:
 			return nil
 		case response.Canceled:
-			// The range is valid, so only authorization can have canceled the watch.
-			return status.Error(codes.PermissionDenied, response.CancelReason)
+			return outcome.ConvertCancelReason(response.CancelReason)
 		}
 		for events := response.Events; len(events) > 0; {
 			eventCount := 1
