@@ -21,9 +21,12 @@ Tests: `TestQuotaExcludesKeysOfLargeDelete` and `TestUndecidedQuotaRefusesAsOver
 
 ## Expiry behind large leases
 
-Expiry deletes about 625,000 keys a second, so a lock's lease expired late behind leases that held millions of keys. From cluster version 4, a lease with about 128 keys or more that is 500 ms late
-gets a new deadline just before the log time, in the order of the leases' costs. The deadline is replicated, so the order survives a snapshot. Large leases thereby wait for all small ones.
-While a large delete is pending, apply reads the key list of each such lease once, without a charge, because its exact size decides.
+Expiry deletes about 625,000 keys a second, so a lock's lease expired late behind leases that held millions of keys. From cluster version 4, a put that takes a lease to 128 keys
+moves it to a queue of its own, which snapshots record. A lease of that queue that is 500 ms late waits for all other due leases. A lease from before version 4 joins it with its next new key.
 Test: `TestSmallLeaseExpiresBeforeBacklogOfLargeLeases`.
+
+**Failed attempt.** Commit `d5f0858` decided at expiry, and postponed each late lease by its exact key count. During a large delete that count needs a read of all its keys, so one entry read the whole backlog, every 500 ms.
+A tester (a model) that wrote none of the code thereby stalled all writes for 30 of 33 s, with 6 million leased keys. The mark needs such a read only of one lease, near 128 keys.
+Tests: `TestExpiryDuringDeletionReadsOnlyLeasesThatItRemoves` and `TestLargeLeaseMarkDoesNotDependOnProgressOfDeletion`.
 
 **Still open.** The large leases themselves end late, because a faster expiry would stall all writes. `TestKnownIssueLeasesWithMillionsOfKeysExpireLate` shows it.

@@ -127,22 +127,24 @@ func compareReplicas(t *testing.T, random *rand.Rand) {
 	}
 }
 
-func TestOrderOfLateLeasesDoesNotDependOnProgressOfDeletion(t *testing.T) {
+func TestLargeLeaseMarkDoesNotDependOnProgressOfDeletion(t *testing.T) {
 	t.Parallel()
-	var hashes [2]uint64
-	for index, isDeletionPending := range []bool{false, true} {
+	for _, isDeletionPending := range []bool{false, true} {
 		m := newNewestMachine(t)
-		for id := int64(1); id <= 3; id++ {
-			m.applyRequest(&pb.LeaseGrantRequest{ID: id, TTL: 1})
-			m.putKeys(fmt.Sprint(id, "/"), 20_000, id)
-		}
-		if m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("3/"), RangeEnd: []byte("3/05000")}); !isDeletionPending {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 1})
+		m.putKeys("a/", 2000, 0)
+		m.putKeys("a/leased/", 100, 1)
+		if m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("a/"), RangeEnd: []byte("a0")}); !isDeletionPending {
 			m.GetHash()
 		}
-		m.setLogTime(2 * time.Second)
-		hashes[index] = m.GetPartialHash()
-	}
-	if hashes[0] != hashes[1] {
-		t.Errorf("the partial hash during the deletion is %x, expected %x", hashes[1], hashes[0])
+		for _, keyCount := range []int{100, 200} {
+			m.putKeys("b/", keyCount, 1)
+			if isLarge := m.leases.IsLarge(m.leases.Find(1)); isLarge != (keyCount == 200) {
+				t.Errorf("with %d keys and isDeletionPending %t, IsLarge is %t", keyCount, isDeletionPending, isLarge)
+			}
+		}
+		if restored := m.restoreCopy(); !restored.leases.IsLarge(restored.leases.Find(1)) || restored.GetHash() != m.GetHash() {
+			t.Error("the restored lease is not large, or the hashes differ")
+		}
 	}
 }

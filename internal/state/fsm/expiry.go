@@ -19,10 +19,8 @@ const (
 	maxExpiryLevel         = 10 * time.Millisecond
 	// Once a lease is this late, every second expiry is that of a short TTL, for which a delay matters most.
 	minBacklogDelay = 500 * time.Millisecond
-	// From version 4, such a late lease with keys of this cost, about 128, is queued again behind the due leases that cost less.
-	minPostponedCost Cost = 512
-	// Its new deadline is within postponedInterval before the log time, at 1 ns per unit of its cost, so it stays due.
-	postponedInterval = time.Millisecond
+	// From version 4, a lease is large once its keys have had this cost, as 128 have. If it is that late, it waits for all other due leases.
+	minLargeLeaseCost Cost = 512
 )
 
 func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
@@ -41,10 +39,7 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		if expired == nil {
 			return
 		}
-		if m.postponeLargeLease(expired, logTime) {
-			continue
-		}
-		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && m.leases.GetCount()%2 == 0 {
+		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
 			expired = m.leases.FindExpired(logTime, true)
 		}
 		m.costBuckets.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
@@ -54,18 +49,14 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 	}
 }
 
-// postponeLargeLease keeps the leases with many keys from delaying those of locks. It reports whether it changed the deadline of expired.
-func (m *Machine) postponeLargeLease(expired *lease.Lease, logTime time.Duration) bool {
-	if logTime-expired.Deadline <= minBacklogDelay || m.GetVersion() < Version4 {
-		return false
+// markLeaseIfLarge follows the attachment of a key. The mark spares expiry the reads that an exact key count needs during a range delete.
+func (m *Machine) markLeaseIfLarge(target *lease.Lease) {
+	if getPublishedCost(target) < minLargeLeaseCost || m.GetVersion() < Version4 || m.leases.IsLarge(target) {
+		return
 	}
-	m.detachHiddenKeys(expired)
-	cost := getLeaseKeysCost(expired.GetKeyCount(), expired.GetKeyBytes())
-	if cost < minPostponedCost {
-		return false
+	if m.detachHiddenKeys(target); getPublishedCost(target) >= minLargeLeaseCost {
+		m.leases.MarkLarge(target)
 	}
-	m.leases.PostponeDeadline(expired, logTime-max(postponedInterval-time.Duration(cost), 0))
-	return true
 }
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease

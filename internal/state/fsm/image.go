@@ -35,6 +35,7 @@ const (
 	quotaSection
 	version4RevisionSection
 	changeHashSection
+	largeLeaseSection
 	sectionCount
 )
 
@@ -53,15 +54,16 @@ func countSections(version Version) int {
 
 // Capture is the machine's content at one applied index.
 type Capture struct {
-	store       *mvcc.Capture
-	leases      *lease.Snapshot
-	leaseCount  int
-	costBuckets leakyBuckets
-	authState   *auth.State
-	logTime     time.Duration
-	version     Version
-	changeHash  uint64
-	sessions    []byte
+	store         *mvcc.Capture
+	leases        *lease.Snapshot
+	leaseCount    int
+	largeLeaseIDs []int64
+	costBuckets   leakyBuckets
+	authState     *auth.State
+	logTime       time.Duration
+	version       Version
+	changeHash    uint64
+	sessions      []byte
 
 	tokenExtensions, sessionRuns, quotas []byte
 	version4Revision                     int64
@@ -74,7 +76,7 @@ func (m *Machine) Capture() *Capture {
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
-		version4Revision: m.version4Revision, changeHash: m.changeHash}
+		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -87,6 +89,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	for target := range c.leases.VisitLeases {
 		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], target.Record)
 	}
+	sections[largeLeaseSection] = lease.EncodeLargeIDs(c.largeLeaseIDs)
 	sections[costBucketSection] = c.costBuckets.encodeLevels()
 	sections[authSection] = c.authState.Encode()
 	sections[quotaSection] = c.quotas
@@ -124,6 +127,9 @@ func (m *Machine) Restore(image kv.Image) error {
 		sections[index], remaining = section, remaining[size:]
 	}
 	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
+	if leaseErr == nil {
+		leaseErr = leases.RestoreLargeIDs(sections[largeLeaseSection])
+	}
 	costBuckets, bucketErr := decodeLeakyBuckets(sections[costBucketSection])
 	authState, authErr := auth.DecodeState(sections[1])
 	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])

@@ -55,6 +55,7 @@ func (m *Machine) attachKey(leaseID int64, key []byte) {
 		target.AuthorizedWriter = 0
 	}
 	m.publishLeaseCost(target, previousCost)
+	m.markLeaseIfLarge(target)
 }
 
 // detachKey may run long after a delete, when the key's lease has ended or its ID is in use again.

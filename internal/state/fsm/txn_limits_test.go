@@ -98,6 +98,23 @@ func TestSmallLeaseExpiresBeforeBacklogOfLargeLeases(t *testing.T) {
 	}
 }
 
+// Machine.exactLeases lists the leases whose keys were read because of a pending deletion.
+func TestExpiryDuringDeletionReadsOnlyLeasesThatItRemoves(t *testing.T) {
+	t.Parallel()
+	const leaseCount = 200
+	m := newNewestMachine(t)
+	for id := int64(1); id <= leaseCount; id++ {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: id, TTL: 1})
+		m.putKeys(fmt.Sprint(id, "/"), 400, id)
+	}
+	m.putKeys("unrelated/", 2000, 0)
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("unrelated/"), RangeEnd: []byte("unrelated0")})
+	m.setLogTime(2 * time.Second)
+	if removedCount := leaseCount - m.leases.GetCount(); removedCount == leaseCount || len(m.exactLeases) != removedCount {
+		t.Errorf("one entry read the keys of %d leases and removed %d, expected equal numbers below %d", len(m.exactLeases), removedCount, leaseCount)
+	}
+}
+
 // Expiry deletes about 625,000 keys a second.
 func TestKnownIssueLeasesWithMillionsOfKeysExpireLate(t *testing.T) {
 	testutil.ExpectFailure(t)

@@ -28,14 +28,14 @@ type Table struct {
 	// SlotHint is the slot that Find tries first, and then sets. It may have any value.
 	SlotHint uint32
 
-	// queues is indexed by the bit length of the TTL, and usedQueues has a bit for each nonempty one.
+	// queues is indexed by the bit length of the TTL or by largeQueueIndex, and usedQueues has a bit for each nonempty one.
 	queues         [64]expiryQueue
 	usedQueues     uint64
 	queuePositions pagedArray[uint32]
 
 	getKey func(mvcc.KeyID) []byte
 
-	// hash is the XOR of the hashes of all records.
+	// hash is the XOR of the hashes of all records, and of the IDs of the large leases.
 	hash uint64
 }
 
@@ -56,8 +56,8 @@ func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
 	table := NewTable(getKey)
 	for encoded := range slices.Chunk(data, RecordBytes) {
 		record := decodeRecord(encoded)
-		if record.ID == 0 || record.TTLSeconds < 0 || table.Find(record.ID) != nil {
-			return nil, fmt.Errorf("decode leases: ID %x is zero, occurs twice or has a negative TTL", record.ID)
+		if record.ID == 0 || record.TTLSeconds < 0 || record.TTLSeconds > MaxTTLSeconds || table.Find(record.ID) != nil {
+			return nil, fmt.Errorf("decode leases: ID %x is zero, occurs twice or has a TTL out of range", record.ID)
 		}
 		table.insertRecord(record)
 	}
@@ -112,23 +112,39 @@ func (t *Table) insertRecord(record Record) {
 	slotIndex := t.freeSlots.removeLast()
 	*t.slots.getWritableElement(slotIndex) = Lease{Record: record}
 	t.slotIndexes.Insert(uint64(record.ID), slotIndex)
-	t.queues[record.getQueueIndex()].pushEntry(queueEntry{deadline: record.Deadline, id: record.ID, slotIndex: slotIndex})
-	t.usedQueues |= 1 << record.getQueueIndex()
+	t.enqueueSlot(slotIndex, record.getQueueIndex())
 	t.hash ^= record.computeHash()
+}
+
+func (t *Table) enqueueSlot(slotIndex uint32, queueIndex int) {
+	record := &t.slots.getElement(slotIndex).Record
+	t.queues[queueIndex].pushEntry(queueEntry{deadline: record.Deadline, id: record.ID, slotIndex: slotIndex})
+	if t.usedQueues |= 1 << queueIndex; queueIndex == largeQueueIndex {
+		t.hash ^= Record{ID: record.ID}.computeHash()
+	}
+}
+
+func (t *Table) dequeueSlot(slotIndex uint32) {
+	queueIndex := t.findQueueIndex(slotIndex)
+	if t.queues[queueIndex].removeEntry(slotIndex); t.queues[queueIndex].entries.length == 0 {
+		t.usedQueues &^= 1 << queueIndex
+	}
+	if queueIndex == largeQueueIndex {
+		t.hash ^= Record{ID: t.slots.getElement(slotIndex).ID}.computeHash()
+	}
 }
 
 // Renew restarts the TTL of lease at logTime, in constant time. It never shortens the lease.
 func (t *Table) Renew(lease *Lease, logTime time.Duration) {
-	t.PostponeDeadline(lease, computeDeadline(lease.TTLSeconds, logTime))
+	t.hash ^= lease.computeHash()
+	lease.Deadline = max(lease.Deadline, computeDeadline(lease.TTLSeconds, logTime))
+	t.hash ^= lease.computeHash()
 }
 
 // Remove deletes lease and its list of keys.
 func (t *Table) Remove(lease *Lease) {
 	slotIndex, _ := t.slotIndexes.Find(uint64(lease.ID))
-	queue := &t.queues[lease.getQueueIndex()]
-	if queue.removeEntry(slotIndex); queue.entries.length == 0 {
-		t.usedQueues &^= 1 << lease.getQueueIndex()
-	}
+	t.dequeueSlot(slotIndex)
 	t.slotIndexes.Remove(uint64(lease.ID))
 	t.SetKeys(lease, nil, 0)
 	t.freeSlots.appendElement(slotIndex)
@@ -137,8 +153,8 @@ func (t *Table) Remove(lease *Lease) {
 }
 
 // FindExpired returns the first lease in (deadline, ID) order if it is due at logTime, else nil. With
-// prefersShortTTL it considers only the due leases whose TTL has the fewest binary digits.
-// The result depends only on the records, so a replica that was restored from a snapshot agrees.
+// prefersShortTTL it considers only the due leases whose TTL has the fewest binary digits, and large leases last.
+// The result depends only on the records and the marks, so a replica that was restored from a snapshot agrees.
 func (t *Table) FindExpired(logTime time.Duration, prefersShortTTL bool) *Lease {
 	var earliest *queueEntry
 	for remaining := t.usedQueues; remaining != 0 && (earliest == nil || !prefersShortTTL); remaining &= remaining - 1 {
@@ -192,11 +208,4 @@ func (s *Snapshot) VisitLeases(visit func(*Lease) bool) {
 			return
 		}
 	}
-}
-
-// PostponeDeadline moves the deadline of lease to deadline, unless it is later already.
-func (t *Table) PostponeDeadline(lease *Lease, deadline time.Duration) {
-	t.hash ^= lease.computeHash()
-	lease.Deadline = max(lease.Deadline, deadline)
-	t.hash ^= lease.computeHash()
 }
