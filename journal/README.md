@@ -131,6 +131,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
 | [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
 | [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
+| [import-lagging-member](import-lagging-member.md) | `import` lacked a lease if a member of etcd was cut off |
 | [import-moved-contender](import-moved-contender.md) | `import` dropped a contender whose lease changed in etcd |
 | [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
 | [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
@@ -212,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
 | [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
 | [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
+| [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 | [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |

@@ -143,6 +143,9 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	case writer.uncheckedCount > 0:
 		return fmt.Errorf("wrote %d keys, but the changes since the interruption have left the history, so %d keys to restore may have been written and deleted since. "+
 			"Add --force to restore them, from the values in %s", writtenCount, writer.uncheckedCount, directoryPath)
+	case len(writer.oversizedKeys) > 0 && writer.isForced:
+		return fmt.Errorf("wrote %d keys, but %d exceed the size limit of a write, such as %.200s. Their values remain in %s",
+			writtenCount, len(writer.oversizedKeys), quoteUnprintable(writer.oversizedKeys[0]), directoryPath)
 	case len(writer.oversizedKeys) > 0:
 		return fmt.Errorf("wrote %d keys, but %d are too large for a conditional write, such as %.200s. Stop their writers and add --force to write them, from the values in %s",
 			writtenCount, len(writer.oversizedKeys), quoteUnprintable(writer.oversizedKeys[0]), directoryPath)

@@ -48,9 +48,10 @@ func loadUndoHistory(checkpoint *os.File, firstRevision, lastRevision int64) (*u
 	if err != nil {
 		return nil, err
 	}
+	decoder := protodelim.UnmarshalOptions{MaxSize: int64(len(content))}
 	for records := bytes.NewReader(content); ; {
 		var record mvccpb.KeyValue
-		if intactBytes := len(content) - records.Len(); protodelim.UnmarshalFrom(records, &record) != nil {
+		if intactBytes := len(content) - records.Len(); decoder.UnmarshalFrom(records, &record) != nil {
 			return h, checkpoint.Truncate(int64(intactBytes))
 		}
 		if len(record.Key) > 0 {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"os"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -74,10 +75,12 @@ func (p *undoPlan) loadSteps(ctx context.Context, reportKey func(undoAction, []b
 }
 
 func (p *undoPlan) visitSteps(ctx context.Context, visit func(step *mvccpb.KeyValue)) error {
+	// An imported value can exceed the default of 4 MiB.
+	decoder := protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}
 	_, err := p.file.Seek(0, io.SeekStart)
 	for steps := bufio.NewReader(p.file); err == nil; {
 		step := &mvccpb.KeyValue{}
-		if err = cmp.Or(context.Cause(ctx), protodelim.UnmarshalFrom(steps, step)); errors.Is(err, io.EOF) {
+		if err = cmp.Or(context.Cause(ctx), decoder.UnmarshalFrom(steps, step)); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			visit(step)

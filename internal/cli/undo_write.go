@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -41,7 +42,7 @@ type undoWriter struct {
 	hasUnknownOutcome atomic.Bool
 
 	mutex sync.Mutex
-	// oversizedKeys were left out because a compare does not fit into the request beside their values.
+	// oversizedKeys were left out because a compare does not fit into the request beside their values, or, with isForced, not even the values fit.
 	oversizedKeys [][]byte
 }
 
@@ -103,7 +104,7 @@ func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) e
 		switch {
 		case err == nil:
 			return w.checkWrites(steps, response)
-		case errors.Is(err, rpctypes.ErrRequestTooLarge) && len(steps) == 1:
+		case isRequestTooLarge(err) && len(steps) == 1:
 			return w.writeOversizedStep(steps[0])
 		case errors.Is(err, rpctypes.ErrCompacted):
 		case !shouldRepeatWrite(ctx, err):
@@ -115,6 +116,11 @@ func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) e
 			return err
 		}
 	}
+}
+
+// isRequestTooLarge includes the refusal by gRPC, whose limit is higher than that of a write.
+func isRequestTooLarge(err error) bool {
+	return errors.Is(err, rpctypes.ErrRequestTooLarge) || (err != nil && strings.Contains(err.Error(), "message larger than max"))
 }
 
 func shouldRepeatWrite(ctx context.Context, err error) bool {
@@ -168,9 +174,7 @@ func (w *undoWriter) checkWrites(steps []*mvccpb.KeyValue, response *clientv3.Tx
 
 func (w *undoWriter) writeOversizedStep(step *mvccpb.KeyValue) error {
 	if !w.isForced || step.Version == 0 {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.oversizedKeys = append(w.oversizedKeys, step.Key)
+		w.recordOversizedKey(step.Key)
 		return nil
 	}
 	current, err := w.store.Get(w.finishCtx, string(step.Key), clientv3.WithKeysOnly())
@@ -179,6 +183,15 @@ func (w *undoWriter) writeOversizedStep(step *mvccpb.KeyValue) error {
 	}
 	if _, err = w.store.Put(w.finishCtx, string(step.Key), string(step.Value)); err == nil {
 		w.writtenCount.Add(1)
+	} else if isRequestTooLarge(err) {
+		w.recordOversizedKey(step.Key)
+		return nil
 	}
 	return err
+}
+
+func (w *undoWriter) recordOversizedKey(key []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.oversizedKeys = append(w.oversizedKeys, key)
 }

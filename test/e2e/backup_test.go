@@ -173,11 +173,12 @@ func startEtcd(t *testing.T) *cluster.Replica {
 	return startEtcdAs(t, cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0])
 }
 
-func startEtcdAs(t *testing.T, member *cluster.Replica) *cluster.Replica {
+func startEtcdAs(t *testing.T, member *cluster.Replica, flags ...string) *cluster.Replica {
 	clientURL, peerURL := "http://"+member.ClientAddress, "http://"+member.PeerAddress
 	command := exec.CommandContext(t.Context(), cluster.BuildTool(t, "etcd"), "--data-dir", member.DataDirectory,
 		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	command.Args = append(command.Args, flags...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })

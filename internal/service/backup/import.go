@@ -36,7 +36,7 @@ type sourceRevisions struct {
 // ImportState returns the source's keys with their own revisions and versions, its leases,
 // and its users, roles, password hashes and auth switch. It copies no history.
 func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
-	before, err := i.fetchRevisions(ctx)
+	before, err := i.selectMember(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +65,21 @@ func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
 		return nil, fmt.Errorf("the source's users, roles or auth switch changed during the import: %s", remedy)
 	}
 	return machine, nil
+}
+
+// selectMember restricts Client to the first endpoint that answers a linearizable read, so that the snapshot comes from a member that
+// has applied all earlier changes. No revision would show that another member lacks a lease without keys.
+func (i Importer) selectMember(ctx context.Context) (sourceRevisions, error) {
+	var errs []error
+	for _, endpoint := range i.Client.Endpoints() {
+		i.Client.SetEndpoints(endpoint)
+		revisions, err := i.fetchRevisions(ctx)
+		if err == nil {
+			return revisions, nil
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", endpoint, err))
+	}
+	return sourceRevisions{}, errors.Join(errs...)
 }
 
 func (i Importer) fetchRevisions(ctx context.Context) (sourceRevisions, error) {
