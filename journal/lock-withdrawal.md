@@ -32,4 +32,6 @@ That predecessor must have been a contender since its creation: it was never rew
 **Tests.** `TestFreeLockWithLostOutcomeIsReleased`, `TestMemberRemovalDeletesKeysOfWaitingCalls` and `TestMemberRemovalDeletesOnlyItsUnsharedWaiters`.
 
 **Still open.** The removal leaves a key that a repeated call has written again, because the earlier call may still wait on another replica. `TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall` shows it.
+So it does behind a rewritten key from before version 4, such as that of a leader that has proclaimed: its record equals that of data that was later attached to the lease of its name, behind which a call may hold the lock
+(`TestKnownIssueRemovalLeavesWaiterBehindRewrittenKeyOfVersion3`).
 It also leaves a key that has just become the first, whose grant may have been sent. A repeated call or a revocation frees the queue.

@@ -179,3 +179,15 @@ func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
 	m.Apply(BuildVersionCommand(Version4), nil)
 	m.requireContenders("n/1", "n/3")
 }
+
+// The predecessor cannot be told from the second one of TestMemberRemovalKeepsKeyBehindLateContender.
+func TestKnownIssueRemovalLeavesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {
+	testutil.ExpectFailure(t)
+	m := newVersion3Machine(t)
+	m.putWithLeases("n/1", 1, 1)
+	m.Apply(BuildVersionCommand(Version4), nil)
+	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
+	m.createContender(3, 0xa1)
+	m.WithdrawWaiters(0xa1)
+	m.requireContenders("n/1")
+}
