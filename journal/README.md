@@ -111,6 +111,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [call-pacing](call-pacing.md) | Many direct clients overloaded a link or a replica even at the smallest call window |
 | [busy-client-throttled](busy-client-throttled.md) | The byte window throttled a busy client on an idle link |
+| [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
 | [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
 | [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
 | [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |

@@ -184,7 +184,10 @@ func (c *connection) grantInputCreditLocked(flushQueue *FlushQueue) {
 func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 	w, now := &c.byteWindow, c.socket.GetPollTime()
 	wasProbing, wasClientBusy := w.isProbing, w.isClientBusy
-	if w.isProbing, w.isClientBusy, w.overdueTime = false, false, 0; !wasProbing || w.size == 0 {
+	if w.isProbing, w.isClientBusy, w.overdueTime = false, false, 0; !wasProbing {
+		return
+	}
+	if c.callWindow.recordRoundTrip(now, now-w.probeTime, flushQueue.GetInputDelay()); w.size == 0 {
 		return
 	}
 	switch delay := now - w.probeTime - c.callWindow.baseRoundTripTime - flushQueue.GetInputDelay(); {

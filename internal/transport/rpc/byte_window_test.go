@@ -145,3 +145,11 @@ func TestRoundsGrowWhenOnlyClientDelaysThem(t *testing.T) {
 	peer, _ := startLimitedPeer(t)
 	peer.requireResponseWithinRounds(t, 15)
 }
+
+func TestRoundsGrowAfterLastingRiseOfLatency(t *testing.T) {
+	t.Parallel()
+	peer, _ := startLimitedPeer(t)
+	// The client's frames keep arriving, so it does not count as busy.
+	defer peer.simulateBacklog()()
+	peer.requireResponseWithinRounds(t, 30)
+}

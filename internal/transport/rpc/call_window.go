@@ -41,8 +41,9 @@ type callWindow struct {
 	// callCount is the number of calls since probeTime. It was last a multiple of minBusyCallCount at countTime.
 	callCount            int
 	probeTime, countTime time.Duration
-	// baseRoundTripTime is the least so far, starting with that of the preface. All limits count from it.
+	// baseRoundTripTime is the least since the preface, or since the path became slower. All limits count from it.
 	prefaceTime, baseRoundTripTime time.Duration
+	raisedDelay                    raisedDelay
 	// slowTime is the end of the last slow round trip.
 	slowTime time.Duration
 	isFilled bool
@@ -187,10 +188,10 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 		return
 	}
 	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.isClosed, w.size != 0
+	roundTripTime := now - w.probeTime
+	w.recordRoundTrip(now, roundTripTime, flushQueue.GetInputDelay())
 	// The wait for a saturated poller depends on its number of sockets more than on their calls.
 	target := w.baseRoundTripTime + targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
-	roundTripTime := now - w.probeTime
-	w.baseRoundTripTime = min(w.baseRoundTripTime, roundTripTime)
 	linkDelay := roundTripTime - w.baseRoundTripTime - flushQueue.GetInputDelay()
 	hasLinkQueue := c.byteWindow.size != 0 && linkDelay >= minQueueingDelay
 	switch {

@@ -8,7 +8,7 @@ import (
 )
 
 // minOverdueCount slow links within minLimitDuration indicate a shared bottleneck, unless over maxBusyClientRatio times as many probes wait for busy clients.
-// So does a queue that minQueuedCount connections meet.
+// So does a queue that minQueuedCount connections meet, if a probe is overdue. Without that, the path may only have become longer.
 const minOverdueCount, maxBusyClientRatio, minQueuedCount = 3, 8, 10
 
 // hasSlowLinkLocked tells whether an overdue probe waits for the link or for a busy or paused client, which no limit would help (journal/busy-client-throttled.md).
@@ -46,7 +46,7 @@ func (c *connection) recordLinkDelayLocked(linkDelay time.Duration) {
 	switch {
 	case linkDelay < minQueueingDelay:
 		c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.queuedCount = max(counts.queuedCount-1, 0) })
-	case c.callWindow.pacer.rate == 0 && now >= w.nextReportTime && c.socket.GetQueueingDelay() > reactor.AcknowledgmentDelay:
+	case now >= w.nextReportTime && c.socket.GetQueueingDelay() > reactor.AcknowledgmentDelay:
 		w.nextReportTime = now + minLimitDuration
 		c.server.slowProbeTime.Store(int64(now))
 		c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.queuedCount++ })
@@ -76,7 +76,8 @@ func (server *Server) updateProbeCounts(now time.Duration, update func(*probeCou
 		probes.startTime, probes.probeCounts = now, probeCounts{}
 	}
 	update(&probes.probeCounts)
-	isCongested := probes.slowLinkCount >= max(minOverdueCount, probes.busyClientCount/maxBusyClientRatio) || probes.queuedCount >= minQueuedCount
+	isCongested := probes.slowLinkCount >= max(minOverdueCount, probes.busyClientCount/maxBusyClientRatio) ||
+		(probes.queuedCount >= minQueuedCount && probes.slowLinkCount+probes.busyClientCount > 0)
 	if isCongested && time.Duration(server.congestionTime.Load()) < probes.startTime {
 		server.congestionTime.Store(int64(now))
 		go server.updateConnections(func(c *connection) {

@@ -1,0 +1,15 @@
+# A lasting rise of the round trip almost stopped a connection that renews leases
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** After the round trip of an idle link rose by 0.4 s, a Go client with a lease completed 2 to 4 puts in 50 s. One that connected afterwards completed 235.
+
+**Cause.** The base round trip of the [byte window](direct-clients-on-full-link.md) was the minimum since the connection opened. Every round looked like a queue, so it stayed at 1 KiB with a pause.
+
+**Fix.** The base rises, to at most 1.2 s, once all probes of 4 s have exceeded it by 225 ms and four of them agree within 40 ms. A faster probe lowers it again. The client now completes about 230 puts, also beside 15 others.
+
+**Failed attempt.** With a threshold of 40 ms, the queue of 100 ms on a full link became the base. [Call pacing](call-pacing.md) then lost its signal, and 3 of 80 leases.
+
+**Cost.** Such a connection is still slow for 5 to 10 s after the rise.
+
+**Test.** rpc: `RoundsGrowAfterLastingRiseOfLatency`.
