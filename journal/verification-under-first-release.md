@@ -32,3 +32,7 @@ A tester found that a replica still loses its witness if it was upgraded, rolled
 The suspected cause was the stale verification on its disk. Marking that as stale by the WAL's disk ID changed nothing, because the start has invalidated the witness before: the disk has a
 [pointer file](witness-binding.md) and the witness no binding. That is also the state of an old copy of a disk whose member has since run with another witness directory, so the check stays.
 `TestKnownIssueRebootAfterRollbackToFirstReleaseCostsWitness` shows it.
+
+Another tester found that `trust-disk` refuses a disk that `237f258` rebuilt after a rollback, once the machine has rebooted. That release saves no count of verifications, and does not clear the
+[evidence of a loss](data-loss-evidence.md). If the evidence says that the disk was empty, a second empty disk also blocks the unanimous election, and only a restore helps.
+No fix was tried: the witness was the only sign that the catch-up had ended, so an interrupted one leaves the same files, and trusting that disk loses writes. `TestKnownIssueTrustDiskRefusesDiskRebuiltByFirstRelease` shows the refusal.

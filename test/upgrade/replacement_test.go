@@ -56,6 +56,33 @@ func TestKnownIssueRebootAfterRollbackToFirstReleaseCostsWitness(t *testing.T) {
 	upgradeReplicas(follower)
 }
 
+// The first release saves nothing that tells a completed catch-up from an interrupted one.
+func TestKnownIssueTrustDiskRefusesDiskRebuiltByFirstRelease(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := releases[0].startCluster(t, cluster.Options{})
+	failed, peer, rebuilt := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	rebuilt.Stop()
+	rebuilt.RemoveWitness()
+	upgradeReplicas(c.Replicas[:2]...)
+	rebuilt.CommandPrefix = nil
+	c.StartAll()
+	upgradeReplicas(peer)
+	rebuilt.Stop()
+	rebuilt.WipeDisk()
+	rebuilt.CommandPrefix = releases[0].getCommandPrefix(t)
+	c.StartAll()
+	failed.Kill()
+	cluster.WaitUntil(t, "the rebuilt replica has saved a write", func() error { return putWithTimeout(t, rebuilt, 5*time.Second) })
+	rebuilt.Kill()
+	rebuilt.RemoveWitness()
+	rebuilt.CommandPrefix = nil
+	rebuilt.Start()
+	rebuilt.WaitForLog("only 1 of 3 voters")
+	testutil.RequireResult(cluster.RunQuorate("recover", "trust-disk", "--data-dir", rebuilt.DataDirectory))(t)
+	peer.WaitUntilReady()
+}
+
 // moveMember gives the member of former a new address, and returns the stopped replica for it.
 func moveMember(t *testing.T, c *cluster.Cluster, former *cluster.Replica) *cluster.Replica {
 	replacement := c.AddReplica(former.Name)
