@@ -14,3 +14,17 @@ The fixes were measured together, so no row belongs to one of them.
 
 The likely cause of the loss through proxies is [the confirmation of each write](write-order.md). Direct writes also [read the clock](stale-credentials.md).
 An earlier comparison, on a host that withheld about a fifth of the CPU time, varied by a factor of two and showed nothing.
+
+## With confirmed writes over TCP
+
+The same method, with `0f4185e` and `4b9e674`. The figures are thousand requests/s.
+
+| Arguments | `0f4185e` | `4b9e674` | Change of the median |
+|---|---|---|---|
+| `--tls --auth -- put --value-size 16` | 400, 416, 418 | 378, 386, 388 | -7% |
+| `--tls --auth -- get --hot-keys` | 938, 885, 824 | 861, 872, 908 | -1%, within the earlier range |
+| `--topology deployed -- put --value-size 16` | 241, 242, 235 | 184, 183, 201 | **-24%** |
+| `--topology deployed -- get --hot-keys` | 280, 272, 250 | 229, 256, 276 | -6%, within the earlier range |
+| `--topology aggregated -- put --value-size 16` | 232, 225, 225 | 103, 103, 110 | **-54%** |
+
+In the last row the clients reach a proxy over TCP, where each write now waits for [two PINGs](write-order.md). That row was not measured on `48552e0`.
