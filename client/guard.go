@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/service/lock/layout"
 )
 
@@ -46,8 +47,11 @@ func (l *Lock) maintainGuard(grantRevision int64) {
 	for delay := keyWatchDelay; sleepUnlessDone(l.ctx, delay); {
 		err := l.session.client.connection.runWatcher(l.ctx, w)
 		switch delay = 0; {
+		case outcome.IsWatchLimit(err):
+			delay = pollInterval
+			w.revision, err = l.confirmGuard(err)
 		case errors.Is(err, rpctypes.ErrCompacted):
-			w.revision, err = l.confirmGuard()
+			w.revision, err = l.confirmGuard(err)
 		case err != nil:
 			delay, err = keyWatchDelay, nil
 		case isOvertaken:
@@ -63,14 +67,14 @@ func (l *Lock) maintainGuard(grantRevision int64) {
 	}
 }
 
-// confirmGuard returns a current revision at which the key Name still has guardRevision.
-func (l *Lock) confirmGuard() (int64, error) {
+// confirmGuard returns a current revision at which the key Name still has guardRevision, or else watchErr.
+func (l *Lock) confirmGuard(watchErr error) (int64, error) {
 	response, err := l.session.client.Txn(l.ctx).If(compareCreateRevision(l.Name, l.guardRevision.Load())).Commit()
 	if err != nil {
 		return 0, err
 	}
 	if !response.Succeeded {
-		return 0, rpctypes.ErrCompacted
+		return 0, watchErr
 	}
 	return response.Header.Revision, nil
 }

@@ -24,6 +24,8 @@ import (
 
 const (
 	progressInterval = time.Second
+	// pollInterval is the interval between the reads that replace a refused watch.
+	pollInterval = 500 * time.Millisecond
 	// lowLatencyMetadataKey asks a Quorate replica not to batch a stream's events.
 	lowLatencyMetadataKey = "quorate-low-latency"
 )
@@ -61,6 +63,7 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 }
 
 // runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
+// Without needsProgress, nothing else would show that a watch is refused, so it also returns an error of outcome.IsWatchLimit.
 func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	// Without this, etcd keeps a stream open on a member that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
@@ -70,7 +73,8 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		ctx = metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true")
 	}
 	isRestarted := false
-	return c.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
+	var limitErr error
+	err := c.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
 		ctx, cancel := joinContexts(ctx, l.cluster.ctx)
 		defer cancel(nil)
 		// A restarted stream stays on a link that the client leaves until its first response, which may be large, has arrived.
@@ -92,8 +96,12 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		stopFollowingLink()
 		// Without progress notices, a stream may rightly get no response.
 		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
+		if !w.needsProgress && outcome.IsWatchLimit(err) {
+			limitErr, err = err, nil
+		}
 		return err
 	})
+	return cmp.Or(limitErr, err)
 }
 
 // openWatch requests the watch, and returns the function that receives its responses.
@@ -210,6 +218,7 @@ func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient,
 }
 
 // waitForRelease returns once a key that existed at revision is deleted or, unless ignoresLease, has another lease.
+// At a server's limit of watches, it reads the key at every pollInterval.
 func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64, ignoresLease bool) (isDeleted bool, err error) {
 	isReleased := func(current *mvccpb.KeyValue) bool {
 		isDeleted = current.CreateRevision != held.CreateRevision
@@ -219,7 +228,10 @@ func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revi
 		return slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return isReleased(event.Kv) })
 	}}
 	for {
-		if err := c.connection.runWatcher(ctx, w); !errors.Is(err, rpctypes.ErrCompacted) {
+		switch err := c.connection.runWatcher(ctx, w); {
+		case outcome.IsWatchLimit(err):
+			sleepUnlessDone(ctx, pollInterval)
+		case !errors.Is(err, rpctypes.ErrCompacted):
 			return isDeleted, err
 		}
 		response, err := c.Get(ctx, string(held.Key))

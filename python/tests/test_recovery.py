@@ -1,11 +1,15 @@
 """Recovery of watches after a compaction or a restore."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
+import pytest
 from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address, wait_until
 
 import quorate
+from quorate import _etcd_pb2 as pb
 
 
 def test_broken_lock_among_many_ends_promptly_after_compaction(deployment: Deployment) -> None:
@@ -62,3 +66,17 @@ def test_cache_reloads_after_etcd_revision_decreases(deployment: Deployment) -> 
         # Equal flags give an equal cluster ID.
         deployment.start_program(f"{command_line} --data-dir second")
         wait_until(lambda: cache.get_value("config/mode") is None and cache.get_status().is_current)
+
+
+def test_waiter_fails_at_watch_limit(deployment: Deployment) -> None:
+    deployment.start_replica("--memory-limit 128MiB")
+    channel = deployment.enter_context(grpc.insecure_channel(deployment.address))
+    creations = itertools.repeat(pb.WatchRequest(creation=pb.WatchCreation(key=b"key")), 16385)
+    open_stream = channel.stream_stream("/etcdserverpb.Watch/Watch", pb.WatchRequest.SerializeToString, pb.WatchResponse.FromString)
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        responses = open_stream(creations, wait_for_ready=True)
+        assert any(response.canceled for response in responses)
+        client.acquire_lock("job")
+        with pytest.raises(quorate.RequestError, match="watches per process"):
+            client.acquire_lock("job", timeout=TIMEOUT / 4)
+        wait_until(lambda: len(client.list_keys("job/")) == 1)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"quorate/internal/kv/outcome"
@@ -15,17 +14,7 @@ func TestLockAtWatchLimitIsRefusedAsOverload(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=128MiB"}}), testutil.NewContext(t)
 	client := c.NewClient()
-	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))(t)
-	creation := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}
-	for isRefused := false; !isRefused; {
-		const batchSize = 512
-		for range batchSize {
-			testutil.RequireNoError(t, stream.Send(creation))
-		}
-		for range batchSize {
-			isRefused = testutil.RequireResult(stream.Recv())(t).Canceled
-		}
-	}
+	cluster.FillWatchLimit(t, client)
 	acquireLock := func() error {
 		leaseID := int64(testutil.RequireResult(client.Grant(ctx, 600))(t).ID)
 		_, err := v3lockpb.NewLockClient(client.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: leaseID})

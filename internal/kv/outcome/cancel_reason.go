@@ -2,6 +2,7 @@ package outcome
 
 import (
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,12 @@ import (
 
 // TokenErrors are the refusals that a new auth token may cure.
 var TokenErrors = []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCAuthOldRevision}
+
+// IsWatchLimit reports whether err refuses a watch because too many exist. Unlike other overload, that can last for ever.
+func IsWatchLimit(err error) bool {
+	_, text := describeError(err)
+	return IsOverload(err) && strings.Contains(text, " watches per ")
+}
 
 // ConvertCancelReason returns the status whose text a canceled watch reports.
 func ConvertCancelReason(reason string) error {

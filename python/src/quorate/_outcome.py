@@ -38,6 +38,11 @@ def is_overload(error: RequestError) -> bool:
     return error.code == "RESOURCE_EXHAUSTED" and error.message.startswith("etcdserver: too many requests")
 
 
+def is_watch_limit(error: RequestError) -> bool:
+    """Return whether a watch was refused because too many exist. Unlike other overload, that can last for ever."""
+    return is_overload(error) and " watches per " in error.message
+
+
 def is_transient(error: RequestError) -> bool:
     """Return whether a further attempt may succeed. That does not make one safe. INTERNAL is the code of a stream that was cut."""
     return error.code in ("UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "INTERNAL") or is_overload(error)

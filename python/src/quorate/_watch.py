@@ -10,7 +10,7 @@ from . import _etcd_pb2 as pb
 from ._connection import Connection
 from ._context import Context
 from ._link import Link, Metadata
-from ._outcome import is_overload
+from ._outcome import is_overload, is_watch_limit
 from .errors import ClusterChangedError, CompactedError, RequestError
 
 PROGRESS_INTERVAL = 1.0
@@ -33,7 +33,8 @@ class Watcher:
 
         is_restarted, marker = False, object()
 
-        def follow_stream(link: Link, metadata: Metadata) -> None:
+        def follow_stream(link: Link, metadata: Metadata) -> RequestError | None:
+            """Return an error that is not to be retried."""
             nonlocal is_restarted
             answered, is_created, has_response = threading.Event(), False, False
             with Context(context, link.cluster.context) as stream_context:
@@ -63,8 +64,10 @@ class Watcher:
                         has_response = True
                         answered.set()
                         if self._handle_response(response, handle_changes):
-                            return
+                            return None
                 except RequestError as error:
+                    if not self.needs_progress and is_watch_limit(error):
+                        return error
                     # Without progress notices, a stream may rightly get no response.
                     is_restarted = self.needs_progress and not has_response and error.code == "CANCELLED"
                     raise
@@ -72,7 +75,8 @@ class Watcher:
                     link.restarted_calls.discard(marker)
             raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
 
-        self.connection.retry_attempts(context, follow_stream)
+        if refusal := self.connection.retry_attempts(context, follow_stream):
+            raise refusal
 
     def read_revision(self, context: Context) -> int:
         """Return the store's revision. Raise ClusterChangedError if it has decreased: a restore of etcd can keep the cluster ID."""
