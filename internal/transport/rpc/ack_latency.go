@@ -16,9 +16,13 @@ type ackLatency struct {
 	pingTime, slowEndTime time.Duration
 	// One of the counts of consecutive ACKs is 0.
 	lateCount, promptCount int
+	// Without a prompt ACK the path itself is probably long, so the verdict has no lifetime.
+	hasPromptAck bool
 }
 
-func (a *ackLatency) isSlow(now time.Duration) bool { return now < a.slowEndTime }
+func (a *ackLatency) isSlow(now time.Duration) bool {
+	return now < a.slowEndTime || (a.slowEndTime != 0 && !a.hasPromptAck)
+}
 
 // startSeries precedes a PING that does not directly follow an ACK.
 func (a *ackLatency) startSeries() { a.lateCount, a.promptCount = 0, 0 }
@@ -29,7 +33,7 @@ func (a *ackLatency) recordAck(now time.Duration) {
 			// The verdict must outlast the next PING.
 			a.slowEndTime = now + slowVerdictLifetime + 2*latency
 		}
-	} else if a.lateCount, a.promptCount = 0, a.promptCount+1; a.promptCount >= ackVerdictCount {
+	} else if a.lateCount, a.promptCount, a.hasPromptAck = 0, a.promptCount+1, true; a.promptCount >= ackVerdictCount {
 		a.slowEndTime = 0
 	}
 }

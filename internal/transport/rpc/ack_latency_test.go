@@ -17,7 +17,8 @@ func TestAckLatencyNeedsConsecutiveAcks(t *testing.T) {
 		{latencies: []time.Duration{late, late}, isSlow: true},
 		{latencies: []time.Duration{late, late, prompt, time.Minute, prompt}, isSlow: true},
 		{latencies: []time.Duration{late, late, prompt, prompt}},
-		{latencies: []time.Duration{late, late}, idleDuration: slowVerdictLifetime + 2*late},
+		{latencies: []time.Duration{prompt, late, late}, idleDuration: slowVerdictLifetime + 2*late},
+		{latencies: []time.Duration{late, late}, idleDuration: time.Hour, isSlow: true},
 	} {
 		var latency ackLatency
 		for _, duration := range test.latencies {

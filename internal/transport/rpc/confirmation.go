@@ -142,6 +142,10 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 }
 
 func (c *connection) recordAckLatencyLocked(now time.Duration) {
+	if c.streams.Count == 0 {
+		// Some libraries read their socket only during a call.
+		c.confirmations.latency.lateCount = 0
+	}
 	if c.confirmations.latency.recordAck(now); !c.confirmations.latency.isSlow(now) {
 		return
 	}
