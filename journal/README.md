@@ -127,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
 | [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
+| [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |

@@ -71,7 +71,14 @@ func (c slowClockContext) Deadline() (time.Time, bool) {
 
 func TestWriteIsNotRepeatedAfterServerDeadline(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s"}})
+	for _, transport := range []string{"native", "grpc-go"} {
+		t.Run(transport, func(t *testing.T) { checkWriteAfterServerDeadline(t, transport) })
+	}
+}
+
+func checkWriteAfterServerDeadline(t *testing.T, transport string) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s", "--transport", transport}})
 	leader := c.WaitForLeader()
 	client := leader.NewClient()
 	_, err := client.Put(t.Context(), "key", "first")

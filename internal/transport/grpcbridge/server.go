@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 )
 
@@ -17,6 +18,9 @@ const httpCallBytes = 64 << 10
 
 // transportKey is the context key of a call's *httpTransport.
 type transportKey struct{}
+
+// requestContextKey is the context key of the HTTP request's context, which lacks the call's deadline.
+type requestContextKey struct{}
 
 // NewHTTPHandler serves the gRPC calls of an http.Server with grpc-go, and passes other requests to next. The
 // context of each request must have an rpc.CallInfo. Streaming calls end with shutdownCtx.
@@ -38,7 +42,8 @@ func NewHTTPHandler(shutdownCtx context.Context, router *rpc.Router, options rpc
 		}
 		transport := newHTTPTransport(writer, request, &options)
 		defer transport.releaseResponse()
-		request = request.WithContext(context.WithValue(request.Context(), transportKey{}, transport))
+		ctx := context.WithValue(request.Context(), requestContextKey{}, request.Context())
+		request = request.WithContext(context.WithValue(ctx, transportKey{}, transport))
 		request.Body = transport.pipeReader
 		server.ServeHTTP(transport, request)
 	})
@@ -57,7 +62,7 @@ func serveStream(shutdownCtx context.Context, router *rpc.Router, stream grpc.Se
 		return err
 	}
 	transport.bindStream(stream, target.IsUnary, rpc.GetClientPath(description))
-	return router.RunChargedCall(transport.client, func(memory *budget.Reservation) error {
+	err = router.RunChargedCall(transport.client, func(memory *budget.Reservation) error {
 		if memory.GetBytes() > 0 {
 			if err := memory.SetBytes(httpCallBytes); err != nil {
 				return err
@@ -65,6 +70,13 @@ func serveStream(shutdownCtx context.Context, router *rpc.Router, stream grpc.Se
 		}
 		return serveBridgedCall(ctx, shutdownCtx, target, description, transport)
 	})
+	if !target.IsUnary || err == nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		clock.SleepUnlessDone(ctx.Value(requestContextKey{}).(context.Context), rpc.CancellationDelay)
+	}
+	return rpc.ConvertCallFailure(err)
 }
 
 // ownedMessage is an encoded message that RawCodec need not copy.

@@ -101,8 +101,8 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 		c.earliestDeadline = reactor.NoDeadline
 		for s := range c.streams.IterateStreams() {
 			deadline, err := s.deadline, errDeadlineExceeded
-			if s.isDispatched && deadline < reactor.NoDeadline-cancellationDelay {
-				deadline, err = deadline+cancellationDelay, errCallTimedOut
+			if s.isDispatched && deadline < reactor.NoDeadline-CancellationDelay {
+				deadline, err = deadline+CancellationDelay, errCallTimedOut
 			}
 			if deadline <= now {
 				c.abortStreamLocked(flushQueue, s, err)
@@ -115,6 +115,6 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 }
 
-// cancellationDelay is how long past its deadline a dispatched call waits for the client to cancel it, so
+// CancellationDelay is how long past its deadline a dispatched call waits for the client to cancel it, so
 // that the client reports its own DeadlineExceeded. If its clock is behind, it receives errCallTimedOut instead.
-const cancellationDelay = time.Second
+const CancellationDelay = time.Second
