@@ -103,6 +103,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |

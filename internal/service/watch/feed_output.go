@@ -184,7 +184,7 @@ func (f *feed) answerFetch(r *pageRead) {
 			return
 		}
 		prefix := page.findPrefix(owner.position-1, math.MaxInt)
-		if byteCount = prefix.byteCount; owner.heldBytes >= owner.limits.HeldBytes && owner.heldPages[page] == 0 && byteCount > s.transport.GetWritableBytes() {
+		if byteCount = prefix.byteCount; owner.heldBytes >= owner.limits.HeldBytes && owner.heldPages[page.getAllocation()] == 0 && byteCount > s.transport.GetWritableBytes() {
 			r.waitForRetry()
 			return
 		}

@@ -7,27 +7,31 @@ const oversizedPoolFactor = 6
 //
 // An oversized page is one that canHoldPage never allows. It is not counted in heldBytes, where it would displace the pages of feeds.
 func (s *shard) holdTransferPage(page *Page) *Page {
-	byteCount := len(page.Events)
+	allocation := page.getAllocation()
+	byteCount := len(allocation.Events)
 	switch {
 	case byteCount <= s.limits.HeldBytes/2:
 		if !s.canHoldPage(page) {
 			return nil
 		}
 		return s.holdPage(page)
-	case s.oversizedPages[page] > 0:
+	case s.oversizedPages[allocation] > 0:
 	case page.IsTransient || !s.hub.oversizedPool.TryReserve(byteCount):
 		return nil
 	case !s.hub.options.Budget.TryReserve(byteCount):
 		s.hub.oversizedPool.Release(byteCount)
 		return nil
 	}
-	s.oversizedPages[page]++
+	s.oversizedPages[allocation]++
 	return page
 }
 
 // releaseTransferPage takes a result of holdTransferPage.
 func (s *shard) releaseTransferPage(page *Page) {
-	switch s.oversizedPages[page] {
+	if page == nil {
+		return
+	}
+	switch page = page.getAllocation(); s.oversizedPages[page] {
 	case 0:
 		s.releasePage(page)
 	case 1:

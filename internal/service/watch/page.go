@@ -1,12 +1,18 @@
 package watch
 
 import (
+	"math"
+	"sort"
+
 	"quorate/internal/kv"
 	"quorate/internal/wire"
 )
 
 // smallPageDivisor divides Limits.PageBytes for a query without IsBulk.
 const smallPageDivisor = 16
+
+// checkpointsPerPage divides Limits.PageBytes into the distance between Page.checkpoints.
+const checkpointsPerPage = 64
 
 // PageQuery identifies a Page.
 type PageQuery struct {
@@ -31,6 +37,34 @@ type Page struct {
 	Cost int
 	// IsTransient means that the page is valid only until the Reader's next call.
 	IsTransient bool
+
+	// checkpoints lists some prefixes that end between two revisions, in ascending order.
+	checkpoints []eventPrefix
+	// parent is set in a result of getSuffix, whose Events keep all those of parent in memory.
+	parent *Page
+}
+
+// getAllocation returns the page whose Events are the memory that p retains.
+func (p *Page) getAllocation() *Page {
+	if p.parent != nil {
+		return p.parent
+	}
+	return p
+}
+
+// getSuffix returns the events of p from revision on, without a copy. p must be immutable and have whole revisions, including that one.
+func (p *Page) getSuffix(revision int64) *Page {
+	suffix := &Page{Events: p.Events, EventCount: p.EventCount, Next: p.Next, parent: p}
+	if count := sort.Search(len(p.checkpoints), func(index int) bool { return p.checkpoints[index].next.Revision > revision }); count > 0 {
+		suffix.removePrefix(p.checkpoints[count-1])
+	}
+	suffix.removePrefix(suffix.findPrefix(revision-1, math.MaxInt))
+	return suffix
+}
+
+func (p *Page) removePrefix(prefix eventPrefix) {
+	p.Events = p.Events[prefix.byteCount:]
+	p.ByteCount, p.EventCount = len(p.Events), p.EventCount-prefix.eventCount
 }
 
 // eventPrefix describes the start of a sequence of encoded events.

@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"quorate/internal/transport/rpc"
 )
@@ -20,6 +22,8 @@ type PageCache struct {
 	queries                 queue[PageQuery]
 	usedBytes               int
 	wasUsed, isTimerRunning bool
+	// startRevisions lists the first revisions of the cached pages that satisfy isDivisible, in ascending order.
+	startRevisions map[Selector][]int64
 }
 
 // NewPageCache returns an empty cache. It uses the Budget and the Scheduler of options.
@@ -36,6 +40,32 @@ func (c *PageCache) GetPage(query PageQuery) *Page {
 	return page
 }
 
+// findSuffix is GetPage that also serves a bulk query from a page that starts earlier. A watcher's cursor stops wherever
+// the window of its stream ends. If each such cursor built a page, a backlog would slow delivery until it could only grow.
+func (c *PageCache) findSuffix(query PageQuery) *Page {
+	revision := query.From.Revision
+	if isDivisible(query) {
+		c.mutex.Lock()
+		revisions := c.startRevisions[query.Selector]
+		if index, isFound := slices.BinarySearch(revisions, revision); !isFound && index > 0 {
+			query.From.Revision = revisions[index-1]
+		}
+		c.mutex.Unlock()
+	}
+	switch page := c.GetPage(query); {
+	case page == nil || query.From.Revision == revision:
+		return page
+	case revision < page.Next.Revision:
+		return page.getSuffix(revision)
+	}
+	return nil
+}
+
+// isDivisible reports whether the page of query is a full one that starts with a revision. It has whole revisions if its Next is at a later one.
+func isDivisible(query PageQuery) bool {
+	return query.IsBulk && !query.IsMeasurement && query.From.EventIndex == 0
+}
+
 // AddPage requires that page is not transient.
 func (c *PageCache) AddPage(query PageQuery, page *Page) {
 	c.mutex.Lock()
@@ -48,16 +78,32 @@ func (c *PageCache) AddPage(query PageQuery, page *Page) {
 		if len(c.queries) == 0 {
 			return
 		}
-		oldest := c.queries.popFront()
-		c.releaseBytes(getCacheEntryBytes(oldest, c.pages[oldest]))
-		delete(c.pages, oldest)
+		c.removePage(c.queries.popFront())
 	}
 	if c.pages == nil {
-		c.pages = map[PageQuery]*Page{}
+		c.pages, c.startRevisions = map[PageQuery]*Page{}, map[Selector][]int64{}
+	}
+	if isDivisible(query) {
+		revisions := c.startRevisions[query.Selector]
+		index, _ := slices.BinarySearch(revisions, query.From.Revision)
+		c.startRevisions[query.Selector] = slices.Insert(revisions, index, query.From.Revision)
 	}
 	c.pages[query], c.usedBytes, c.wasUsed = page, c.usedBytes+entryBytes, true
 	if c.queries.pushBack(query); !c.isTimerRunning {
 		c.startTimer()
+	}
+}
+
+func (c *PageCache) removePage(query PageQuery) {
+	c.releaseBytes(getCacheEntryBytes(query, c.pages[query]))
+	delete(c.pages, query)
+	if !isDivisible(query) {
+		return
+	}
+	revisions := c.startRevisions[query.Selector]
+	index, _ := slices.BinarySearch(revisions, query.From.Revision)
+	if c.startRevisions[query.Selector] = slices.Delete(revisions, index, index+1); len(revisions) == 1 {
+		delete(c.startRevisions, query.Selector)
 	}
 }
 
@@ -70,7 +116,7 @@ func (c *PageCache) ClearPages() {
 
 func (c *PageCache) clearPagesLocked() {
 	c.releaseBytes(c.usedBytes)
-	c.pages, c.queries = nil, nil
+	c.pages, c.queries, c.startRevisions = nil, nil, nil
 }
 
 func (c *PageCache) releaseBytes(byteCount int) {
@@ -100,5 +146,5 @@ func (t *cacheTimer) RunFlush(*rpc.FlushQueue) {
 
 func getCacheEntryBytes(query PageQuery, page *Page) int {
 	const overheadBytes = 256
-	return overheadBytes + len(query.Key) + len(query.End) + len(page.Events)
+	return overheadBytes + len(query.Key) + len(query.End) + len(page.Events) + len(page.checkpoints)*int(unsafe.Sizeof(eventPrefix{}))
 }

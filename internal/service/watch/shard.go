@@ -275,6 +275,7 @@ func (s *shard) replaceReader() {
 
 // canHoldPage applies to Watch streams. The other half of the limit is for feeds, which cannot drop their pages.
 func (s *shard) canHoldPage(page *Page) bool {
+	page = page.getAllocation()
 	return s.heldPages[page] > 0 || s.heldBytes+len(page.Events) <= s.limits.HeldBytes/2
 }
 
@@ -286,8 +287,9 @@ func (s *shard) holdPage(page *Page) *Page {
 	if s.heldPages == nil {
 		s.heldPages = map[*Page]int{}
 	}
-	if s.heldPages[page]++; s.heldPages[page] == 1 {
-		s.heldBytes += len(page.Events)
+	allocation := page.getAllocation()
+	if s.heldPages[allocation]++; s.heldPages[allocation] == 1 {
+		s.heldBytes += len(allocation.Events)
 	}
 	return page
 }
@@ -297,6 +299,7 @@ func (s *shard) releasePage(page *Page) {
 	if page == nil {
 		return
 	}
+	page = page.getAllocation()
 	if s.heldPages[page]--; s.heldPages[page] == 0 {
 		s.heldBytes -= len(page.Events)
 		delete(s.heldPages, page)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"quorate/internal/kv"
@@ -107,7 +108,7 @@ func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTim
 }
 
 func (r *storeReader) ReadPage(_ *rpc.FlushQueue, query PageQuery, toRevision int64, _ PageWaiter) (page *Page, isLoading bool) {
-	if page = r.cache.GetPage(query); page != nil {
+	if page = r.cache.findSuffix(query); page != nil {
 		return page, false
 	}
 	switch err := r.buildPage(&query, toRevision); {
@@ -123,6 +124,7 @@ func (r *storeReader) ReadPage(_ *rpc.FlushQueue, query PageQuery, toRevision in
 		return &r.page, false
 	}
 	page = r.page.clonePage()
+	page.checkpoints = slices.Clone(r.page.checkpoints)
 	r.cache.AddPage(query, new(*page))
 	page.Cost = r.page.Cost
 	return page, false
@@ -135,7 +137,7 @@ func (p *Page) clonePage() *Page {
 // buildPage replaces r.page.
 func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 	page, maxBytes := &r.page, r.limits.PageBytes
-	*page = Page{Events: page.Events[:0], IsTransient: true}
+	*page = Page{Events: page.Events[:0], IsTransient: true, checkpoints: page.checkpoints[:0]}
 	if query.IsMeasurement {
 		maxBytes = r.limits.FragmentBytes
 	} else if !query.IsBulk {
@@ -153,6 +155,9 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 		}
 		if event.ModRevision != complete.next.Revision {
 			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
+			if isDivisible(*query) && page.ByteCount > (len(page.checkpoints)+1)*maxBytes/checkpointsPerPage {
+				page.checkpoints = append(page.checkpoints, complete)
+			}
 			if endRevision == 0 && query.IsBulk && page.ByteCount >= maxBytes/2 {
 				endRevision = AlignRevision(query.From.Revision, event.ModRevision)
 			}
