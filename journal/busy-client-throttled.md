@@ -6,11 +6,13 @@
 
 **Cause.** Node answers a PING on its event loop. The [byte window](direct-clients-on-full-link.md) took each late ACK for a queue on the link, and stayed at 1 KiB per round.
 
-**Fix.** An overdue probe counts only if the link shows a queue: the client's frames are still arriving, or `TCP_INFO` shows lost, dropped or delayed output.
-Otherwise no limit starts, and an existing one doubles each round. The worker now receives 477 events, at most 0.6 s late.
+**Fix.** A limit starts only if bytes are stuck in the link: the input ends within a frame or a TLS record, or `TCP_INFO` shows 8 KiB of lost, dropped or delayed output.
+Without a sign of a queue, an existing limit doubles each round. The worker now receives 480 events, at most 1 s late.
 
-**Failed attempt.** Ending the limit at one such probe let a client whose own packets were being retransmitted send its large puts again, and renewals took 5.4 s instead of 3.3.
+**Failed attempts.** Any input during the last 150 ms first counted as a slow link. A second tester (a model) showed that Node writes between two tasks without reading.
+Ending the limit at one silent round let a client whose own packets were being retransmitted send its large puts again.
 
-**Cost.** A full link behind a TCP relay, in the direction of the client, looks like a busy client, so only the call window protects it. For 10 s after three slow links, busy clients are limited too.
+**Cost.** A full link behind a TCP relay, in the direction of the client, looks like a busy client, so only the call window protects it.
+At three times a link's capacity in large puts, the longest renewal took 2.3 to 6.3 s in three runs, against 2.1 s in one before. No lease was lost.
 
 **Tests.** rpc: `BusyClientOnIdleLinkIsNotLimited`, `RoundsGrowWhenOnlyClientDelaysThem`.

@@ -10,7 +10,7 @@ A smaller window does not help: grpc-go passes a free stream to its oldest waiti
 
 Deferring the expiry on the leader was considered and would not help. etcd's client ends its session by itself when no response has arrived for one TTL.
 
-**Fix.** At a shared bottleneck, each connection that renews leases gets a call rate, and its window is closed while it is ahead of that rate.
+**The attempt.** At a shared bottleneck, each connection that renews leases gets a call rate, and its window is closed while it is ahead of that rate.
 Three slow links within 2 s, or a queue that ten connections meet, close all those windows at once. So does a lasting input delay of 500 ms, for the sockets with a backlog.
 A rate starts at an eighth of the connection's, doubles each second until a probe meets a queue, and then rises by an eighth or falls by a third.
 A server also probes up to 20 light connections a second, because 80 clients with 16 calls a second each filled a link before any of them counted as busy.
@@ -23,7 +23,7 @@ A server also probes up to 20 light connections a second, because 80 clients wit
 
 Each cell is one run on a shared machine.
 
-**Failed attempts.**
+**Variants that were worse.**
 
 - A rate that halved at each overdue probe of its own connection took 8 s to converge, and lost 2 leases.
 - Reading the thread's CPU clock every 100 µs, so that the kernel throttles a poller before it runs up a debt, lost no fewer leases.
@@ -32,11 +32,19 @@ Each cell is one run on a shared machine.
 - Announcing a window of two calls first, and only to connections with recent calls, lost a lease there. The calls of some had never reached the server, and the frame that would have closed their window waited for a retransmission.
 - Reducing a rate at any queue of 80 ms was dropped by reasoning: one client's own large messages would have kept it at the lowest rate for ever.
 
-**Cost.** A paced call waits up to 3 s in its client, or 10 s while a poller stays saturated. After a stall of the network or the server that looks like an overload, a busy client needs about 3 s to regain its rate.
-Far above a replica's capacity, fewer calls succeed than with refusals alone: 590 and 696 a second, against 672 and 1,812, of 12,000.
+**Why it was undone.** Another tester (a model) showed that it harmed clients without any overload, because a delay alone does not prove a queue.
 
-**Open.** What clients send before the first limit reaches them precedes their renewals. That takes about a second, so a sudden burst of more than about eight times a link's capacity still costs leases.
-A replica reads and refuses that backlog much faster than it answers it, and lost sessions at 50 times its capacity in one of two runs.
-Only a standing stream limit on every connection that renews could prevent that. It was not tried, because it would slow every such client's bursts, and [some clients break at any limit](stream-limit-breaks-grpcio.md).
+| No overload | With pacing | `0f4185e` | Undone |
+|---|---|---|---|
+| 30 Go clients whose round trip rises by 80 ms: calls in 44 s, and timeouts | 6,821; 959 | 26,282; 0 | 26,307; 0 |
+| A spike of 500 ms for 3 s | 16,746; 182 | 25,150; 0 | 25,198; 0 |
+| Ten Node workers with synchronous tasks: the longest call | 15.2 s | 2.1 s | 2.2 s |
 
-**Tests.** test/overload: `SmallCallsOnLinkThatDropsPacketsLoseNoLease`, `LastingBurstFarAboveReplicaCapacityLosesNoLease`. rpc: `PacingEndsWhenCallsStop`, `PacingEndsWithKeepAliveStream`.
+The [byte window](direct-clients-on-full-link.md) had also closed, paused and limited the call window after late probes, which was undone for the same reason.
+With that, the small calls on 150 KB/s had cost 5 to 7 leases. Without it, three times a link of 100 KB/s cost 52 of 80, about as many as `0f4185e` loses.
+
+**What a further attempt needs.** Proof that the delay falls with the rate, as a proxy gets from its [drains](flow-control.md).
+Pacing also left the first second of a burst unprotected, so it lost leases at 15 times a link, and with replicas that barely served their normal load it lost about as many as before.
+Only a standing stream limit could bound that second, and [some clients break at any limit](stream-limit-breaks-grpcio.md). The code is in commit `4b9e6745`.
+
+**Tests.** test/overload: `KnownIssueSmallCallsOnLinkThatDropsPacketsEndSessions`, `KnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions`.

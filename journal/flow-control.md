@@ -97,6 +97,11 @@ A sender that lowers its target alone cannot tell the others' queue from a slowe
 A leader on a link of 100 Mbit/s was replaced in 1.2 s, but the verdict came at 1.4 s and refused 134,000 requests. A leader's delay of 50 ms shrank the windows, and locks took 754 ms instead of `5c152d4`'s 174.
 Each lane now remembers its rate from before requests began to wait. For 2.5 s, that rate fits in the window up to a latency of 200 ms, and serving less than it is not an overload.
 
+### A small excess
+
+At 1.2 times the capacity, the model's p99 is 611 to 904 ms, because a queue that grows slowly is tolerated like that after a stall. A verdict at a tenth of a period's work and a fiftieth of growth,
+with a single timeout of 30 ms, gave 205 to 418 ms. Two milder settings gave 296 to 702 ms. None met 250 ms in all cases, so none was kept. `TestKnownIssueSmallExcessWaitsUntilItsDeadline` shows it.
+
 ### Large requests
 
 A drain leaves one large request per host in flight, so the base of `bulk` was 50 to 74 ms. With the full delay above that, small puts had a p50 of 89 and 93 ms; with a third of it, 58 to 75, at 51 to 54 MB/s either way.

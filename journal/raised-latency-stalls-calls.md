@@ -6,10 +6,11 @@
 
 **Cause.** The base round trip of the [byte window](direct-clients-on-full-link.md) was the minimum since the connection opened. Every round looked like a queue, so it stayed at 1 KiB with a pause.
 
-**Fix.** The base rises, to at most 1.2 s, once all probes of 4 s have exceeded it by 225 ms and four of them agree within 40 ms. A faster probe lowers it again. The client now completes about 230 puts, also beside 15 others.
+**Fix.** The base rises, to at most 1.2 s, once all probes of 4 s have exceeded it by 225 ms and four of them agree within 40 ms. A faster probe lowers it again. The client now completes about 230 puts.
 
-**Failed attempt.** With a threshold of 40 ms, the queue of 100 ms on a full link became the base. [Call pacing](call-pacing.md) then lost its signal, and 3 of 80 leases.
+**Failed attempt.** With a threshold of 40 ms, the queue of 100 ms on a full link became the base. [Call pacing](call-pacing.md), since undone, then lost its signal, and 3 of 80 leases.
 
-**Cost.** Such a connection is still slow for 5 to 10 s after the rise.
+**Cost.** Such a connection is still slow for 5 to 10 s after the rise, if it carries large messages. Eight clients with values of 50 KB and a deadline of 2 s had 48 timeouts after a rise of 400 ms,
+and 12 in a spike of 500 ms for 3 s. `0f4185e` has none. A rise of 200 ms or a loss of 3% caused none.
 
 **Test.** rpc: `RoundsGrowAfterLastingRiseOfLatency`.

@@ -49,16 +49,6 @@ func (d directClients) requireLiveSessions(t *testing.T) {
 	}
 }
 
-// requireBurstIsSurvived offers callRate, of which minSuccessRate must succeed in the second half of the burst.
-func (d directClients) requireBurstIsSurvived(t *testing.T, callRate, minSuccessRate float64) {
-	const burstDuration = 30 * time.Second
-	successRate := offerCalls(t.Context(), callRate, burstDuration, d.sendSmallCall)
-	if t.Logf("%.0f of %.0f calls/s succeed", successRate, callRate); successRate < minSuccessRate || successRate > callRate/2 {
-		t.Errorf("expected an overload in which at least %.0f calls/s succeed", minSuccessRate)
-	}
-	d.requireLiveSessions(t)
-}
-
 // shapeLink limits each direction of the loopback traffic of address, with a queue of 100 ms that drops packets.
 func shapeLink(t *testing.T, address string, bytesPerSecond int) {
 	host, port, _ := net.SplitHostPort(address)
@@ -74,31 +64,36 @@ func shapeLink(t *testing.T, address string, bytesPerSecond int) {
 	}
 }
 
-// Two calls of each client exceed the link's queue, so the call window alone leaves TCP backing off.
-func TestSmallCallsOnLinkThatDropsPacketsLoseNoLease(t *testing.T) {
+// Two calls of each client exceed the link's queue, so the call window leaves TCP backing off (journal/call-pacing.md).
+func TestKnownIssueSmallCallsOnLinkThatDropsPacketsEndSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
 	}
-	// The link carries about 280 calls a second.
-	const clientCount, ttlSeconds, linkBytesPerSecond, callRate, minSuccessRate = 80, 15, 100_000, 1300, 100
+	// The link carries about 300 calls a second.
+	const clientCount, ttlSeconds, linkBytesPerSecond, callRate = 80, 10, 100_000, 900
 	c := cluster.Start(t, cluster.Options{UseTLS: true})
 	address := c.StartProxy().ClientAddress
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, address)
 	testutil.RequireResult(clients[0].Client().Put(t.Context(), "config", strings.Repeat("v", 200)))(t)
 	shapeLink(t, address, linkBytesPerSecond)
-	clients.requireBurstIsSurvived(t, callRate, minSuccessRate)
+	t.Logf("%.0f of %d calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, clients.sendSmallCall), callRate)
+	clients.requireLiveSessions(t)
 }
 
-// It does not run in parallel, because the other tests' clients would stall these for seconds.
-func TestLastingBurstFarAboveReplicaCapacityLosesNoLease(t *testing.T) {
+// After each pause of the process, a call waits until all other sockets have been read, in case they hold the cancellation of an earlier write.
+func TestKnownIssueRackProxyUnderSmallQuotaLosesGoodput(t *testing.T) {
+	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)
-	const clientCount, ttlSeconds, quotaCores, minSuccessRate = 300, 20, 0.012, 20
+	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.025, 3
 	quotaScale := measureQuotaScale(t)
 	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
-	clients := startDirectClients(t, c, clientCount, ttlSeconds, c.GetEndpoints()...)
-	for _, replica := range c.Replicas {
-		replica.LimitCPU(quotaCores * quotaScale)
+	rackProxy := c.StartProxy()
+	clients := startDirectClients(t, c, clientCount, ttlSeconds, rackProxy.ClientAddress)
+	rackProxy.LimitCPU(quotaCores * quotaScale)
+	capacity := measureCapacity(t.Context(), clientCount, clients.sendSmallCall)
+	if successRate := offerCalls(t.Context(), overloadFactor*capacity, 20*time.Second, clients.sendSmallCall); successRate < 0.8*capacity {
+		t.Errorf("%.0f calls/s succeed in the burst, expected at least 80%% of the capacity of %.0f", successRate, capacity)
 	}
-	clients.requireBurstIsSurvived(t, maxCPUBurstRate, minSuccessRate)
 }

@@ -31,12 +31,12 @@ func measureCapacity(ctx context.Context, callerCount int, sendCall func(ctx con
 	return float64(successCount.Load()) / duration.Seconds()
 }
 
-// What the clients send before the first stream limit reaches them precedes their renewals, and takes longer to read than a session waits.
+// Renewals wait in the unread sockets of saturated replicas, and then for a consensus loop that shares the CPU quota with the pollers.
 func TestKnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions(t *testing.T) {
 	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)
 	t.Parallel()
-	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.012, 100
+	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.012, 50
 	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, c.GetEndpoints()...)
 	for _, replica := range c.Replicas {

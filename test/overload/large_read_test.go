@@ -63,3 +63,33 @@ func TestLargeReadsThroughProxiesKeepGoodputOnNarrowLink(t *testing.T) {
 		t.Errorf("%.1f reads/s succeed at %v times the link's capacity of %d reads/s, expected at least %d", successRate, overloadFactor, linkCapacity, minSuccessRate)
 	}
 }
+
+// A proxy with one core has one upstream connection, in which the response of a write follows the large responses before it.
+func TestKnownIssueLargeReadsOnNarrowLinkStarveWritesOfProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const readerCount, valueBytes, linkBytesPerSecond, putRate = 8, 500_000, 100_000, 5
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	value := make([]byte, valueBytes)
+	_, _ = rand.Read(value)
+	testutil.RequireResult(c.NewClient().Put(t.Context(), "large", string(value)))(t)
+	link := startNarrowLink(t, c.StartProxy())
+	proxy := c.StartProxyTo([]string{link.address}, "--cores", "1")
+	link.setRate(linkBytesPerSecond)
+	for range readerCount {
+		reader := proxy.NewClient()
+		go func() {
+			for t.Context().Err() == nil {
+				_, _ = reader.Get(t.Context(), "large")
+			}
+		}()
+	}
+	writer := proxy.NewClient()
+	successRate := offerCalls(t.Context(), putRate, 16*time.Second, func(ctx context.Context, _ int) error {
+		_, err := writer.Put(ctx, "small", "")
+		return err
+	})
+	if successRate < 0.8*putRate {
+		t.Errorf("%.1f of %d puts/s succeed, expected at least 80%%", successRate, putRate)
+	}
+}

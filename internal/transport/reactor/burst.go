@@ -34,5 +34,5 @@ func (s *Socket) getUnreadBytes() int32 {
 	return int32(unreadBytes)
 }
 
-// GetUnreadBytes returns the size of the input that the kernel holds and the poller has not read.
-func (s *Socket) GetUnreadBytes() int { return int(s.getUnreadBytes()) }
+// HasUnreadInput reports whether the kernel holds input that the poller has not read.
+func (s *Socket) HasUnreadInput() bool { return s.getUnreadBytes() > 0 }

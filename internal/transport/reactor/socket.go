@@ -88,6 +88,11 @@ func (s *Socket) RecordWrite() { s.lastWriteTime.Store(int64(clock.ReadMonotonic
 // GetPollTime returns the start time of the poller's iteration. Only the handler's callbacks may call it.
 func (s *Socket) GetPollTime() time.Duration { return s.poller.now }
 
+// HasIncompleteInput reports whether the input so far ends within a TLS record, or with a rest of HandleInput. Only the handler's callbacks may call it.
+func (s *Socket) HasIncompleteInput() bool {
+	return s.unconsumed.GetLength() > 0 || (s.session != nil && s.session.hasPartialRecord)
+}
+
 // ScheduleTimer ensures that HandleTimer runs soon after wakeTime. Only the handler's callbacks may call it.
 func (s *Socket) ScheduleTimer(wakeTime time.Duration) {
 	if p := s.poller; s.isRegistered {

@@ -21,32 +21,33 @@ func (s *Stream) ReadTCPProgress() (TCPProgress, error) {
 	return TCPProgress{ReceivedBytes: info.Bytes_received, AcknowledgedBytes: info.Bytes_acked, HasUnacknowledgedOutput: info.Unacked > 0 || info.Notsent_bytes > 0}, nil
 }
 
-// IsOutputCongested reports whether the network holds up the output. It is false if only the receiver's window does, and for a Unix socket.
-func (s *Stream) IsOutputCongested() bool {
-	const stateOpen = 0
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return false
-	}
-	if info.Unacked == 0 {
-		// A full queue of this machine has dropped the output.
-		return info.Notsent_bytes > 0 && info.Snd_wnd >= min(info.Notsent_bytes, info.Snd_mss)
-	}
-	return info.Ca_state != stateOpen || computeQueueingDelay(info) >= 2*AcknowledgmentDelay
-}
-
 // AcknowledgmentDelay bounds Linux's usual wait before it acknowledges input, which looks like a queue.
 const AcknowledgmentDelay = 50 * time.Millisecond
 
-// GetQueueingDelay returns the excess of TCP's smoothed round-trip time over its minimum, or 0 for a Unix socket.
-func (s *Stream) GetQueueingDelay() time.Duration {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return computeQueueingDelay(info)
+// OutputState is the kernel's view of a connection's output.
+type OutputState struct {
+	// IsCongested means that the network holds up the output, and not only the receiver's window.
+	IsCongested bool
+	// QueuedBytes are unsent or unacknowledged.
+	QueuedBytes int
+	// QueueingDelay is the excess of the smoothed round-trip time over its minimum.
+	QueueingDelay time.Duration
 }
 
-func computeQueueingDelay(info *unix.TCPInfo) time.Duration {
-	return (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
+// ReadOutputState returns the zero value for a Unix socket.
+func (s *Stream) ReadOutputState() (state OutputState) {
+	const stateOpen = 0
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return state
+	}
+	state.QueuedBytes, _ = unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // It is 0 after an error.
+	state.QueueingDelay = (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
+	if info.Unacked == 0 {
+		// A full queue of this machine has dropped the output.
+		state.IsCongested = info.Notsent_bytes > 0 && info.Snd_wnd >= min(info.Notsent_bytes, info.Snd_mss)
+	} else {
+		state.IsCongested = info.Ca_state != stateOpen || state.QueueingDelay >= 2*AcknowledgmentDelay
+	}
+	return state
 }

@@ -25,6 +25,8 @@ type tlsSession struct {
 	isDetached bool
 	// input is the unread ciphertext. Only the reader uses it.
 	input []byte
+	// hasPartialRecord means that the last ciphertext completed no record. Only the reader uses it.
+	hasPartialRecord bool
 	// outputMutex is needed because tls.Conn.Read also writes: alerts and key updates.
 	outputMutex       sync.Mutex
 	output            ByteQueue
@@ -101,6 +103,9 @@ func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, e
 		var byteCount int
 		byteCount, err = s.tlsConn.Read(plaintext[length:])
 		length += byteCount
+	}
+	if len(ciphertext) > 0 {
+		s.hasPartialRecord = length == 0
 	}
 	switch {
 	case err != ErrWouldBlock: //nolint:errorlint // crypto/tls returns it unwrapped.

@@ -37,7 +37,6 @@ func (w *callWindow) recordRoundTrip(now, roundTripTime, inputDelay time.Duratio
 		r.minRoundTripTime, r.closeCount, r.closeTime = min(r.minRoundTripTime, pathTime), r.closeCount+1, now
 	}
 	if r.closeCount >= minRaisedCount && now-r.startTime >= minRaisedDuration {
-		// The reductions of the rate had no cause.
-		w.baseRoundTripTime, w.pacer.isInSlowStart, *r = min(r.minRoundTripTime, maxRaisedBase), true, raisedDelay{}
+		w.baseRoundTripTime, *r = min(r.minRoundTripTime, maxRaisedBase), raisedDelay{}
 	}
 }

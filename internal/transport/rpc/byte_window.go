@@ -43,8 +43,6 @@ type byteWindow struct {
 	waitingStreamIDs []uint32
 	// unacknowledgedCount is the number of its SETTINGS frames in flight.
 	unacknowledgedCount int
-	// nextReportTime keeps one slow link from counting as several.
-	nextReportTime time.Duration
 }
 
 func (w *byteWindow) getWakeTime(latestTime time.Duration) time.Duration {
@@ -211,12 +209,11 @@ func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 func (c *connection) handleByteWindowTimerLocked(flushQueue *FlushQueue, now time.Duration) {
 	switch w := &c.byteWindow; {
 	case w.getWakeTime(now+1) > now:
-	case w.overdueTime != 0 && w.overdueTime <= now && c.socket.GetUnreadBytes() > 0:
+	case w.overdueTime != 0 && w.overdueTime <= now && c.socket.HasUnreadInput():
 		// The ACK may be waiting for this process, and not for the link.
 		w.overdueTime = now + targetRoundTripTime/4
 	case w.overdueTime != 0 && w.overdueTime <= now:
-		w.overdueTime = 0
-		c.handleOverdueProbeLocked(flushQueue)
+		c.handleOverdueProbeLocked(flushQueue, now)
 	case w.resumeTime != 0:
 		c.startRoundLocked(flushQueue)
 	case w.isProbing:

@@ -2,9 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
-	"context"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
@@ -35,24 +33,19 @@ func startProbedPeer(t *testing.T, network, address string) (peer *rawPeer, prob
 	return peer, readFrameOfType[*h2.PingFrame](peer).Data
 }
 
-// simulateBacklog sends frames until stop is called, as a full link does that holds the ACK of a probe behind them.
-func (p *rawPeer) simulateBacklog() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			p.writeFrames(encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(1)))
-		}
-	})
-	return func() { cancel(); sender.Wait() }
+// holdPartialFrame sends half of a frame, as a slow link does, and the rest in finish.
+func (p *rawPeer) holdPartialFrame() (finish func()) {
+	frame := encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(1))
+	p.writeFrames(frame[:len(frame)/2])
+	return func() { p.writeFrames(frame[len(frame)/2:]) }
 }
 
 // startLimitedPeer delays the ACK of a probe until the server lowers the stream window, which it returns.
 func startLimitedPeer(t *testing.T) (peer *rawPeer, windowBytes int) {
 	peer, probePayload := startProbedPeer(t, "unix", "")
-	stopBacklog := peer.simulateBacklog()
+	finishFrame := peer.holdPartialFrame()
 	window, hasWindow := readFrameOfType[*h2.SettingsFrame](peer).Value(h2.SettingInitialWindowSize)
-	stopBacklog()
+	finishFrame()
 	if !hasWindow || window > firstRoundLimitBytes {
 		t.Fatalf("the stream window after an overdue probe is %d (present: %t), expected at most %d", window, hasWindow, firstRoundLimitBytes)
 	}
@@ -111,9 +104,9 @@ func TestLargeCallOfSlowConnectionCompletesAndLimitEnds(t *testing.T) {
 	}
 }
 
-// requireResponseWithinRounds acknowledges each probe late, as a client does whose event loop runs long tasks.
-func (p *rawPeer) requireResponseWithinRounds(t *testing.T, maxRoundCount int) {
-	const responseBytes, taskDuration = 100_000, 600 * time.Millisecond
+// requireResponseWithinRounds acknowledges each probe after delayProbe.
+func (p *rawPeer) requireResponseWithinRounds(t *testing.T, maxRoundCount int, delayProbe func()) {
+	const responseBytes = 100_000
 	p.writeFrames(encodeCall(transferStreamID, "/test/Generate", encodeSize(responseBytes)))
 	for receivedBytes, roundCount := 0, 1; receivedBytes < responseBytes; {
 		switch frame := testutil.RequireResult(p.framer.ReadFrame())(t).(type) {
@@ -121,7 +114,7 @@ func (p *rawPeer) requireResponseWithinRounds(t *testing.T, maxRoundCount int) {
 			if roundCount++; roundCount > maxRoundCount {
 				t.Fatalf("%d of %d bytes arrived in %d rounds, expected all", receivedBytes, responseBytes, maxRoundCount)
 			}
-			time.Sleep(taskDuration)
+			delayProbe()
 			_ = p.framer.WritePing(true, frame.Data)
 		case *h2.DataFrame:
 			if frame.StreamID == transferStreamID {
@@ -131,25 +124,34 @@ func (p *rawPeer) requireResponseWithinRounds(t *testing.T, maxRoundCount int) {
 	}
 }
 
+// runLongTasks sends frames without reading, as an event loop does between its tasks.
+func (p *rawPeer) runLongTasks() {
+	for range 6 {
+		time.Sleep(100 * time.Millisecond)
+		_ = p.framer.WriteWindowUpdate(0, 1)
+	}
+}
+
 func TestBusyClientOnIdleLinkIsNotLimited(t *testing.T) {
 	t.Parallel()
 	peer, probePayload := startProbedPeer(t, "tcp", "127.0.0.1:0")
-	time.Sleep(time.Second)
+	peer.runLongTasks()
 	_ = peer.framer.WritePing(true, probePayload)
 	// The response contains one probe.
-	peer.requireResponseWithinRounds(t, 2)
+	peer.requireResponseWithinRounds(t, 2, peer.runLongTasks)
 }
 
 func TestRoundsGrowWhenOnlyClientDelaysThem(t *testing.T) {
 	t.Parallel()
 	peer, _ := startLimitedPeer(t)
-	peer.requireResponseWithinRounds(t, 15)
+	peer.requireResponseWithinRounds(t, 15, peer.runLongTasks)
 }
 
 func TestRoundsGrowAfterLastingRiseOfLatency(t *testing.T) {
 	t.Parallel()
 	peer, _ := startLimitedPeer(t)
-	// The client's frames keep arriving, so it does not count as busy.
-	defer peer.simulateBacklog()()
-	peer.requireResponseWithinRounds(t, 30)
+	peer.requireResponseWithinRounds(t, 30, func() {
+		defer peer.holdPartialFrame()()
+		time.Sleep(600 * time.Millisecond)
+	})
 }

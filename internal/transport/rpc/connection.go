@@ -126,9 +126,7 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	}
 	if c.isLimitRequested {
 		c.startByteLimitLocked(flushQueue)
-		c.startTentativeCallLimitLocked(flushQueue)
 	}
-	c.handleWindowNotificationLocked(flushQueue)
 	c.isNotified, c.isLimitRequested = false, false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams

@@ -7,79 +7,51 @@ import (
 	"quorate/internal/transport/reactor"
 )
 
-// minOverdueCount slow links within minLimitDuration indicate a shared bottleneck, unless over maxBusyClientRatio times as many probes wait for busy clients.
-// So does a queue that minQueuedCount connections meet, if a probe is overdue. Without that, the path may only have become longer.
-const minOverdueCount, maxBusyClientRatio, minQueuedCount = 3, 8, 10
+const (
+	// minOverdueCount slow links within minLimitDuration indicate a shared bottleneck.
+	minOverdueCount = 3
+	// A limit does not help a connection whose stuck output is below minStuckBytes.
+	minStuckBytes = 4 * initialByteWindow
+)
 
-// hasSlowLinkLocked tells whether an overdue probe waits for the link or for a busy or paused client, which no limit would help (journal/busy-client-throttled.md).
-// The ACK is behind the client's other frames if those still arrive. Otherwise the kernel knows whether the probe is stuck.
+// hasSlowLinkLocked tells whether an overdue probe waits for the link, or for a busy or paused client (journal/busy-client-throttled.md).
+// A client writes whole frames, so the link has held up the rest of an incomplete one.
 func (c *connection) hasSlowLinkLocked() bool {
-	return c.socket.GetPollTime()-c.lastInputTime < targetRoundTripTime/2 || c.socket.IsOutputCongested()
+	output := c.socket.ReadOutputState()
+	if c.byteWindow.size != 0 && (output.IsCongested || output.QueueingDelay > reactor.AcknowledgmentDelay) {
+		return true
+	}
+	return c.socket.HasIncompleteInput() || (output.IsCongested && output.QueuedBytes >= minStuckBytes)
 }
 
-// handleOverdueProbeLocked starts the limit of the byteWindow, unless the client is the cause. During a shared congestion, a silent client is more likely to wait for a retransmission than to be busy.
-func (c *connection) handleOverdueProbeLocked(flushQueue *FlushQueue) {
-	w, now, hasSlowLink := &c.byteWindow, c.socket.GetPollTime(), c.hasSlowLinkLocked()
-	if (w.size == 0 || c.callWindow.pacer.rate != 0) && now >= w.nextReportTime {
-		if hasSlowLink {
-			w.nextReportTime = now + minLimitDuration
-			c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.slowLinkCount++ })
-		} else {
-			c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.busyClientCount++ })
-		}
-	}
-	if w.isClientBusy = !hasSlowLink && !isRecent(&c.server.congestionTime, now, congestionMemory); w.isClientBusy {
-		c.sendByteProbeLocked()
-	} else {
+// handleOverdueProbeLocked starts the limit of the byteWindow, unless the client is the cause.
+func (c *connection) handleOverdueProbeLocked(flushQueue *FlushQueue, now time.Duration) {
+	w := &c.byteWindow
+	if w.isClientBusy = !c.hasSlowLinkLocked(); !w.isClientBusy && w.size == 0 {
 		c.startByteLimitLocked(flushQueue)
+		c.server.reportOverdueProbe(now)
 	}
-	if w.isProbing {
-		// The cause of the delay can change.
-		w.overdueTime = now + targetRoundTripTime
-	}
+	// The cause of the delay can change.
+	w.overdueTime = now + targetRoundTripTime
 }
 
-// recordLinkDelayLocked follows the acknowledgment of a probe. A link with a short queue stalls some connections
-// completely, which are then never probed, while the others only see the queue.
-func (c *connection) recordLinkDelayLocked(linkDelay time.Duration) {
-	w, now := &c.byteWindow, c.socket.GetPollTime()
-	switch {
-	case linkDelay < minQueueingDelay:
-		c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.queuedCount = max(counts.queuedCount-1, 0) })
-	case now >= w.nextReportTime && c.socket.GetQueueingDelay() > reactor.AcknowledgmentDelay:
-		w.nextReportTime = now + minLimitDuration
-		c.server.slowProbeTime.Store(int64(now))
-		c.server.updateProbeCounts(now, func(counts *probeCounts) { counts.queuedCount++ })
-	}
-}
-
-type probeCounts struct {
-	slowLinkCount, busyClientCount int
-	// queuedCount is the excess of the connections that have met a queue over the prompt probes.
-	queuedCount int
-}
-
-// overdueProbes has a server's probeCounts since startTime.
+// overdueProbes counts a server's overdue probes since startTime.
 type overdueProbes struct {
 	mutex     sync.Mutex
 	startTime time.Duration
-	probeCounts
+	count     int
 }
 
-// updateProbeCounts limits all connections that renew leases once several are slow. What the others would send
+// reportOverdueProbe limits all connections that renew leases once several are slow. What the others would send
 // before their own probes are overdue can occupy a shared link for seconds. On a fast link, the limit ends within ten round trips.
-func (server *Server) updateProbeCounts(now time.Duration, update func(*probeCounts)) {
+func (server *Server) reportOverdueProbe(now time.Duration) {
 	probes := &server.overdueProbes
 	probes.mutex.Lock()
 	defer probes.mutex.Unlock()
-	if probes.startTime == 0 || now-probes.startTime > minLimitDuration {
-		probes.startTime, probes.probeCounts = now, probeCounts{}
+	if now-probes.startTime > minLimitDuration {
+		probes.startTime, probes.count = now, 0
 	}
-	update(&probes.probeCounts)
-	isCongested := probes.slowLinkCount >= max(minOverdueCount, probes.busyClientCount/maxBusyClientRatio) ||
-		(probes.queuedCount >= minQueuedCount && probes.slowLinkCount+probes.busyClientCount > 0)
-	if isCongested && time.Duration(server.congestionTime.Load()) < probes.startTime {
-		server.congestionTime.Store(int64(now))
+	if probes.count++; probes.count == minOverdueCount {
 		go server.updateConnections(func(c *connection) {
 			if c.byteWindow.isEnabled {
 				c.isLimitRequested = true

@@ -75,13 +75,7 @@ type Server struct {
 	chargedOutputBytes atomic.Int64
 	isRefusingCalls    atomic.Bool
 	// slowProbeTime is when the probe of a callWindow was last slow.
-	slowProbeTime atomic.Int64
-	// congestionTime is when several probes were last overdue, or 0.
-	congestionTime atomic.Int64
-	// sampleTime is when a light connection was last probed.
-	sampleTime atomic.Int64
-	// saturationTime is when a call last had more than saturatedInputDelay, or 0.
-	saturationTime     atomic.Int64
+	slowProbeTime      atomic.Int64
 	isReclaiming       atomic.Bool
 	_                  cacheline.Padding
 	bufferedInputBytes atomic.Int64

@@ -100,9 +100,7 @@ func (s *stream) recycleStream() {
 
 func (c *connection) addStreamLocked(s *stream) {
 	s.sendWindowBytes = c.peerStreamWindowBytes
-	if c.streams.AddStream(s.id, s); s.carriesRenewals {
-		c.callWindow.renewalStreamCount++
-	}
+	c.streams.AddStream(s.id, s)
 	if s.deadline < c.earliestDeadline {
 		c.earliestDeadline = s.deadline
 		c.notifyPollerLocked()
@@ -111,9 +109,7 @@ func (c *connection) addStreamLocked(s *stream) {
 
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
-	if c.streams.RemoveStream(s.id); s.carriesRenewals {
-		c.callWindow.renewalStreamCount--
-	}
+	c.streams.RemoveStream(s.id)
 	c.releaseStreamLocked()
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
