@@ -1,9 +1,17 @@
 package kv
 
+import (
+	"crypto/hmac"
+	"crypto/sha512"
+	"encoding/binary"
+)
+
 // CreatorID identifies the Lock or Campaign call that created a contender, until the key is written again. 0 is none.
 // It needs cluster version 4, and is part of the store's records and of the protocol:
 //
-//	the low bits of the ID of the member that serves the call, or 0 in a proxy (30 bits) | a random number (32 bits)
+//	the low bits of the ID of the member that serves the call (30 bits) | a random number (32 bits)
+//
+// or, in a proxy, the result of DeriveCreatorID.
 type CreatorID uint64
 
 // MaxCreatorID has all bits of a CreatorID set.
@@ -16,7 +24,14 @@ func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 	return CreatorID(memberID<<callNumberBits|uint64(callNumber)) & MaxCreatorID
 }
 
-// IsServedBy reports whether the call runs on memberID.
+// DeriveCreatorID returns the ID of a call that can prove, by revealing secret, that it created key.
+func DeriveCreatorID(key, secret []byte) CreatorID {
+	signer := hmac.New(sha512.New, secret)
+	signer.Write(key)
+	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, 1)
+}
+
+// IsServedBy reports whether the call runs on memberID. It also holds for one in 2^30 results of DeriveCreatorID.
 func (id CreatorID) IsServedBy(memberID uint64) bool {
 	return id>>callNumberBits != 0 && id == NewCreatorID(memberID, uint32(id))
 }

@@ -20,7 +20,7 @@ const (
 	// BreakLockMethod takes a LeaderKey with a lock's name and its holder's token. It deletes the holder's key, logs that,
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
-	// WithdrawKeyMethod takes a KeyValue with a key, the revision of a put, and that put's receipt as the value.
+	// WithdrawKeyMethod takes a KeyValue with a key, the revision of a put, and as the value that put's receipt or the secret of its kv.CreatorID.
 	// It needs no credentials, and deletes the key unless it has been written since.
 	WithdrawKeyMethod = "/quorate.v1.Locks/Withdraw"
 )

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -31,6 +32,55 @@ func TestProxyWithdrawsWaiterWhoseAccessEnds(t *testing.T) {
 		t.Errorf("error after the role was revoked is %v, expected PermissionDenied", err)
 	}
 	cluster.WaitForKeyCount(t, root, "jobs/a/", 0)
+}
+
+func TestProxyWithdrawsWaiterWithoutValidReceipt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	anonymous, host := c.NewClient(), c.StartProxyTo([]string{c.StartProxy().ClientAddress})
+	testutil.RequireResult(callLock(t.Context(), anonymous, "jobs/a", grantLease(t, anonymous)))(t)
+	waiter := startWaiter(t, t.Context(), host.NewClient(), "jobs/a", grantLease(t, anonymous))
+	enableAuth(t, anonymous)
+	if (<-waiter).err == nil {
+		t.Fatal("the anonymous waiter was granted the lock")
+	}
+	root := logInUser(t, c, "root")
+	cluster.WaitForKeyCount(t, root, "jobs/a/", 1)
+
+	client := host.NewClient()
+	ctx, leaseID := logInWithToken(t, client, "worker"), grantLease(t, root)
+	results := make(chan error, 1)
+	go func() {
+		_, err := callLock(ctx, client, "jobs/a", leaseID)
+		results <- err
+	}()
+	cluster.WaitForKeyCount(t, root, "jobs/a/", 2)
+	// The replica remembers only one former signing key.
+	host.Pause()
+	for range 2 {
+		testutil.RequireResult(c.RunQuorate("revoke", "tokens", "--user", "root:root"))(t)
+	}
+	host.Resume()
+	if <-results == nil {
+		t.Fatal("the waiter with a revoked token was granted the lock")
+	}
+	cluster.WaitForKeyCount(t, logInUser(t, c, "root"), "jobs/a/", 1)
+}
+
+// A check of the write permission is a write, which would add a commit to every hand-over.
+func TestKnownIssueWaiterWithoutWritePermissionIsGranted(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableAuth(t, c.NewClient())
+	root, worker := logInUser(t, c, "root"), logInUser(t, c, "worker")
+	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
+	waiter := startWaiter(t, t.Context(), worker, "jobs/a", grantLease(t, worker))
+	testutil.RequireResult(root.RoleGrantPermission(t.Context(), "worker", "jobs/", "jobs0", clientv3.PermissionType(clientv3.PermRead)))(t)
+	testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
+	if err := (<-waiter).err; status.Code(err) != codes.PermissionDenied {
+		t.Errorf("error after the write permission was revoked is %v, expected PermissionDenied", err)
+	}
 }
 
 func TestReceiptDeletesOnlyItsOwnWrite(t *testing.T) {

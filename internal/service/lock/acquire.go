@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -54,6 +53,8 @@ type contender struct {
 	failCall   context.CancelCauseFunc
 	// creatorID tells this call's creation of key from that of another call with the lease.
 	creatorID kv.CreatorID
+	// creatorSecret is the secret of kv.DeriveCreatorID in a proxy, and nil in a replica.
+	creatorSecret []byte
 	// createRevision is the position in the queue and the fencing token.
 	createRevision int64
 	// header is that of this call's last write to key, or nil before the first.
@@ -90,7 +91,7 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	defer s.keepTokenAlive(ctx, cancel).Stop()
 
 	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
-	c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), 1))
+	s.assignCreatorID(c)
 	result := make(chan error, 1)
 	go func() {
 		defer s.calls.Done()

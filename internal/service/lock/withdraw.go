@@ -2,7 +2,9 @@ package lock
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/internal/kv"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
@@ -40,10 +43,23 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 		clock.SleepUnlessDone(s.stoppedCtx, sharedKeyDelay)
 	}
 	version := &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision, Value: c.receipt}
-	if s.retryUntilStopped(func() error { return s.deleteVersion(ctx, version) }) != nil {
-		// After an error, the key stays until its lease ends.
+	err := s.retryUntilStopped(func() error { return s.deleteVersion(ctx, version) })
+	if err != nil {
+		err = s.retryUntilStopped(func() error { return s.deleteWithoutAccess(ctx, version) })
+	}
+	if version.Value = c.creatorSecret; err != nil && c.creatorSecret != nil {
+		// The receipt has ended with its signing key, or there was none. After an error, the key stays until its lease ends.
 		_ = s.retryUntilStopped(func() error { return s.deleteWithoutAccess(ctx, version) })
 	}
+}
+
+func (s *Service) assignCreatorID(c *contender) {
+	if s.issueCleanupToken != nil {
+		c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), 1))
+		return
+	}
+	c.creatorSecret = []byte(cryptorand.Text())
+	c.creatorID = kv.DeriveCreatorID(c.key, c.creatorSecret)
 }
 
 // isOutcomeLost reports whether err ends a write that was proposed, as when a snapshot has replaced its entry or its session has ended.
@@ -73,7 +89,7 @@ func (s *Service) deleteVersion(ctx context.Context, version *mvccpb.KeyValue) e
 	return err
 }
 
-// deleteWithoutAccess is deleteVersion for a caller who may no longer write the key. In a proxy, version.Value must be the receipt.
+// deleteWithoutAccess is deleteVersion for a caller who may no longer write the key. In a proxy, version.Value must be the receipt or the creator's secret.
 func (s *Service) deleteWithoutAccess(ctx context.Context, version *mvccpb.KeyValue) error {
 	if s.issueCleanupToken == nil {
 		return s.conn.Invoke(ctx, wire.WithdrawKeyMethod, version, &emptypb.Empty{})

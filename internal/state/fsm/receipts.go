@@ -26,9 +26,16 @@ func (m *Machine) retainSigner(next *auth.State) {
 	}
 }
 
-// VerifyReceipt is that of auth.State, but also accepts a signing key that was replaced recently. Any goroutine may call it.
+// isCreatorSecret reports whether the contender key is still as its creator wrote it at revision, and secret is that creator's.
+func (m *Machine) isCreatorSecret(secret, key []byte, revision int64) bool {
+	latest, _, _ := m.store.GetLatest(key)
+	return latest.ModRevision == revision && latest.IsContender(kv.GetQueuePrefix(key)) && latest.CreatorID == kv.DeriveCreatorID(key, secret)
+}
+
+// VerifyReceipt is that of auth.State, but also accepts a signing key that was replaced recently, and the secret
+// of kv.DeriveCreatorID, which outlasts every signing key. Any goroutine may call it.
 func (m *Machine) VerifyReceipt(receipt, key []byte, revision int64) bool {
-	if m.GetAuthState().VerifyReceipt(receipt, key, revision) {
+	if m.GetAuthState().VerifyReceipt(receipt, key, revision) || m.isCreatorSecret(receipt, key, revision) {
 		return true
 	}
 	former := m.formerSigner.Load()

@@ -5,8 +5,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/testutil"
+	"quorate/internal/wire"
 )
 
 var authEnablingChanges = []auth.Change{
@@ -33,6 +35,38 @@ func TestFormerSigningKeyDeletesOnlyEarlierContenders(t *testing.T) {
 	for key, revision := range revisions {
 		if isValid := m.VerifyReceipt(leaked.SignReceipt([]byte(key), revision), []byte(key), revision); isValid != (key == "waiter/1a") {
 			t.Errorf("validity of the former key's receipt for %q is %v", key, isValid)
+		}
+	}
+}
+
+func TestCreatorSecretAuthorizesOnlyItsOwnContenderVersion(t *testing.T) {
+	m, secret := newNewestMachine(t), []byte("secret")
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 0x1a, TTL: 60})
+	putKey := func(key string, creatorID kv.CreatorID) int64 {
+		put := buildPut(key, 0x1a)
+		put.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.CreatorIDField, uint64(creatorID)))
+		m.applyRequest(put)
+		return m.store.GetRevision()
+	}
+	createKey := func(key string) int64 { return putKey(key, kv.DeriveCreatorID([]byte(key), secret)) }
+	waiterRevision, formerRevision := createKey("waiter/1a"), createKey("rewritten/1a")
+	for _, test := range []struct {
+		key      string
+		revision int64
+		secret   []byte
+		isValid  bool
+	}{
+		{"waiter/1a", waiterRevision, secret, true},
+		{"waiter/1a", waiterRevision, []byte("other"), false},
+		{"waiter/1a", waiterRevision + 1, secret, false},
+		{"rewritten/1a", formerRevision, secret, false},
+		{"rewritten/1a", createKey("rewritten/1a"), secret, false},
+		{"waiter/data", createKey("waiter/data"), secret, false},
+		{"plain/1a", putKey("plain/1a", 0), nil, false},
+		{"absent/1a", 0, nil, false},
+	} {
+		if m.VerifyReceipt(test.secret, []byte(test.key), test.revision) != test.isValid {
+			t.Errorf("%+v: VerifyReceipt returned the opposite", test)
 		}
 	}
 }
