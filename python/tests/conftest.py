@@ -6,6 +6,7 @@ import random
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 
@@ -57,6 +58,28 @@ class Deployment(contextlib.ExitStack):
         witness_directory = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         paths = f"--data-dir {tempfile.mkdtemp(dir=self.directory)} --witness-dir {witness_directory}"
         return self.start_program(f"quorate serve {paths} --listen-client {self.address} --listen-peer {find_free_address()} {flags}")
+
+    def start_relay(self, get_delay: Callable[[int], float]) -> str:
+        """Return the address of a relay that delays each chunk of responses by get_delay of its length."""
+        listener = self.enter_context(socket.create_server((HOST, 0)))
+
+        def copy_bytes(source: socket.socket, target: socket.socket, is_delayed: bool) -> None:
+            with contextlib.suppress(OSError), source:
+                while chunk := source.recv(1 << 16):
+                    time.sleep(get_delay(len(chunk)) if is_delayed else 0)
+                    target.sendall(chunk)
+                target.shutdown(socket.SHUT_RDWR)
+
+        def accept_connections() -> None:
+            with contextlib.suppress(OSError):
+                while True:
+                    client_socket, (host, port) = listener.accept()[0], self.address.split(":")
+                    server_socket = socket.create_connection((host, int(port)))
+                    for arguments in ((client_socket, server_socket, False), (server_socket, client_socket, True)):
+                        threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+        return f"{HOST}:{listener.getsockname()[1]}"
 
     def start_tls_replica(self) -> subprocess.Popen[bytes]:
         self.run_program(f"quorate tls --output-dir . --replica n1={HOST} --client root --client worker")

@@ -1,33 +1,46 @@
 """A client keeps its other locks when it loses the permission for some."""
 
+import pytest
 from conftest import LONG_TTL, TIMEOUT, Deployment
 
 import quorate
 
 
-def open_worker(deployment: Deployment, ttl: int) -> quorate.Client:
+def open_worker(deployment: Deployment, ttl: int, address: str) -> quorate.Client:
     """Return a client that also has all permissions under denied/."""
     deployment.start_tls_replica()
     deployment.open_tls_client("root").close()
     deployment.enable_auth()
     deployment.run_etcdctl("role grant-permission worker --prefix readwrite denied/")
     ca_file, cert_file, key_file = (deployment.directory / name for name in ("ca.crt", "worker-client.crt", "worker-client.key"))
-    return quorate.Client(deployment.address, ca_file=ca_file, cert_file=cert_file, key_file=key_file, ttl=ttl, request_timeout=TIMEOUT)
+    return quorate.Client(address, ca_file=ca_file, cert_file=cert_file, key_file=key_file, ttl=ttl, request_timeout=TIMEOUT)
 
 
-def test_many_rejected_renewals_end_no_other_session(deployment: Deployment) -> None:
-    with open_worker(deployment, ttl=15) as client:
-        sessions = [client.open_session() for _ in range(200)]
+def check_rejected_renewals(deployment: Deployment, session_count: int, response_delay: float) -> None:
+    current_delay = 0.0
+    with open_worker(deployment, ttl=15, address=deployment.start_relay(lambda _: current_delay)) as client:
+        sessions = [client.open_session() for _ in range(session_count)]
         denied, permitted = sessions[::2], sessions[1::2]
         for session in denied:
             client.put_key(f"denied/{session.lease_id}", "", session.lease_id)
+        current_delay = response_delay
         deployment.run_etcdctl("role revoke-permission worker --prefix denied/")
         assert all(session.wait_until_ended(TIMEOUT) for session in denied)
+        current_delay = 0
         assert not any(session.wait_until_ended(0.01) for session in permitted)
 
 
+def test_many_rejected_renewals_end_no_other_session(deployment: Deployment) -> None:
+    check_rejected_renewals(deployment, 200, response_delay=0.2)
+
+
+@pytest.mark.xfail(reason="known issue: isolated leases are renewed 48 at a time")
+def test_thousands_of_distant_sessions_survive_rejected_renewals(deployment: Deployment) -> None:
+    check_rejected_renewals(deployment, 2000, response_delay=0.2)
+
+
 def test_denied_watches_do_not_delay_others(deployment: Deployment) -> None:
-    with open_worker(deployment, ttl=LONG_TTL) as client:
+    with open_worker(deployment, ttl=LONG_TTL, address=deployment.address) as client:
         for index in range(400):
             client.acquire_lock(f"denied/{index}")
         lock = client.acquire_lock("jobs/a")

@@ -68,7 +68,7 @@ def test_cache_reloads_after_etcd_revision_decreases(deployment: Deployment) -> 
         wait_until(lambda: cache.get_value("config/mode") is None and cache.get_status().is_current)
 
 
-def test_waiter_fails_at_watch_limit(deployment: Deployment) -> None:
+def test_locks_at_watch_limit(deployment: Deployment) -> None:
     deployment.start_replica("--memory-limit 128MiB")
     channel = deployment.enter_context(grpc.insecure_channel(deployment.address))
     creations = itertools.repeat(pb.WatchRequest(creation=pb.WatchCreation(key=b"key")), 16385)
@@ -80,3 +80,6 @@ def test_waiter_fails_at_watch_limit(deployment: Deployment) -> None:
         with pytest.raises(quorate.RequestError, match="watches per process"):
             client.acquire_lock("job", timeout=TIMEOUT / 4)
         wait_until(lambda: len(client.list_keys("job/")) == 1)
+        locks = [client.acquire_lock(f"other{index}") for index in range(200)]
+        client.delete_key(locks[-1].key)
+        assert locks[-1].wait_until_ended(TIMEOUT / 2)

@@ -1,8 +1,6 @@
 """Watches, caches, large reads and leaders."""
 
-import contextlib
 import socket
-import threading
 import time
 from collections.abc import Iterator
 from concurrent import futures
@@ -83,34 +81,12 @@ def test_request_timeout_bounds_all_pages(deployment: Deployment) -> None:
             assert isinstance(worker.submit(call, "config/").exception(TIMEOUT / 4), quorate.DeadlineExceededError)
 
 
-def start_narrow_relay(deployment: Deployment) -> str:
-    """Return the address of a relay that passes 64 KiB of responses in 0.15 s on each connection."""
-    listener = deployment.enter_context(socket.create_server((HOST, 0)))
-
-    def copy_bytes(source: socket.socket, target: socket.socket, delay: float) -> None:
-        with contextlib.suppress(OSError), source:
-            while chunk := source.recv(1 << 16):
-                time.sleep(delay * len(chunk) / (1 << 16))
-                target.sendall(chunk)
-            target.shutdown(socket.SHUT_RDWR)
-
-    def accept_connections() -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                client_socket, (host, port) = listener.accept()[0], deployment.address.split(":")
-                server_socket = socket.create_connection((host, int(port)))
-                for arguments in ((client_socket, server_socket, 0), (server_socket, client_socket, 0.15)):
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-    return f"{HOST}:{listener.getsockname()[1]}"
-
-
 def test_large_responses_arrive_over_narrow_link(deployment: Deployment) -> None:
     deployment.start_replica()
     value = bytes(1400 << 10)
     with quorate.Client(deployment.address, request_timeout=TIMEOUT) as writer:
-        address = start_narrow_relay(deployment)
+        # Each connection passes 64 KiB of responses in 0.15 s.
+        address = deployment.start_relay(lambda byte_count: 0.15 * byte_count / (1 << 16))
         with quorate.Client(address, request_timeout=TIMEOUT / 2) as reader, quorate.Client(address, request_timeout=TIMEOUT) as watcher:
             cache = watcher.open_cache("config/")
             writer.put_key("config/large", value)

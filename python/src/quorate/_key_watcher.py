@@ -13,13 +13,13 @@ from . import _etcd_pb2 as pb
 from ._connection import Connection
 from ._context import Context, read_clock, start_thread
 from ._link import Link, Metadata
-from ._outcome import PERMISSION_DENIED_MESSAGE
-from ._watch import open_watch_stream, raise_if_canceled
+from ._outcome import PERMISSION_DENIED_MESSAGE, is_watch_limit
+from ._watch import build_cancellation_error, open_watch_stream, raise_if_canceled
 from .errors import ClosedError, QuorateError, RequestError
 
 # It saves a lock that is held briefly the watches of its keys.
 _WATCH_DELAY = 0.1
-# The pause before a watch without permission ends, and so before its owner adds it again.
+# The pause before a watch with a lasting refusal ends, and so before its owner reads the key and adds it again.
 _DENIAL_DELAY = 2.0
 # etcd's default limit of operations per transaction.
 _KEYS_PER_READ = 128
@@ -59,6 +59,11 @@ class _Stream:
         self.watch_ids: dict[KeyWatch, int] = {}
         context.add_callback(lambda _: self.requests.put(None))
         context.add_callback(lambda _: self.creation_answered.set())
+
+
+def _is_lasting_refusal(error: RequestError, stream: _Stream) -> bool:
+    """Return whether a new stream would get error too."""
+    return is_watch_limit(error) or (error.message == PERMISSION_DENIED_MESSAGE and not stream.lacks_token)
 
 
 class KeyWatcher:
@@ -178,7 +183,7 @@ class KeyWatcher:
                     stream.requests.put(response.watch_id)
         if not watch:
             return
-        if response.canceled and response.cancel_reason.endswith(PERMISSION_DENIED_MESSAGE) and not stream.lacks_token:
+        if response.canceled and _is_lasting_refusal(build_cancellation_error(response), stream):
             self._end_watch(watch, has_changed=False, delay=_DENIAL_DELAY)
         elif response.canceled:
             self._end_watch(watch, has_changed=False)

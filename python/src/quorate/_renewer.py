@@ -17,8 +17,8 @@ from .errors import LeaseEndedError, LeaseUnconfirmedError, QuorateError, Reques
 
 LEASE_SERVICE = "/etcdserverpb.Lease/"
 _RENEWAL_METHOD = LEASE_SERVICE + "LeaseKeepAlive"
-# The limit of threads that renew isolated leases.
-_MAX_WORKER_COUNT = 8
+# The limit of threads that renew isolated leases. At a round trip of 50 ms, they renew 1,000 a second.
+_MAX_WORKER_COUNT = 48
 
 # The schedule, as fractions of the TTL since the last acknowledged grant or renewal was sent.
 _RENEW_FRACTION = 0.2

@@ -127,14 +127,18 @@ def open_watch_stream(
     return link.open_stream(context, "/etcdserverpb.Watch/Watch", requests, pb.WatchResponse, metadata)
 
 
+def build_cancellation_error(response: pb.WatchResponse) -> RequestError:
+    # The reason may be the Go form of a status: "rpc error: code = CODE desc = MESSAGE".
+    message = response.cancel_reason.split(" desc = ", 1)[-1]
+    refusal = RequestError("RESOURCE_EXHAUSTED", message)
+    return refusal if is_overload(refusal) else RequestError("PERMISSION_DENIED", message)
+
+
 def raise_if_canceled(response: pb.WatchResponse) -> None:
     if response.compact_revision > 0:
         raise CompactedError(f"the changes before revision {response.compact_revision} have left the history")
     if response.canceled:
-        # The reason may be the Go form of a status: "rpc error: code = CODE desc = MESSAGE".
-        message = response.cancel_reason.split(" desc = ", 1)[-1]
-        refusal = RequestError("RESOURCE_EXHAUSTED", message)
-        raise refusal if is_overload(refusal) else RequestError("PERMISSION_DENIED", message)
+        raise build_cancellation_error(response)
 
 
 def wait_for_release(connection: Connection, context: Context, held: pb.KeyValue, revision: int, ignores_lease: bool) -> None:
