@@ -21,7 +21,7 @@ const (
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
 	// WithdrawKeyMethod takes a KeyValue with a key, the revision of a put, and as the value that put's receipt or the secret of its kv.CreatorID.
-	// It needs no credentials, and deletes the key unless it has been written since.
+	// It needs no credentials, and deletes the key unless it has been written since. The revision 0 stands for the current one.
 	WithdrawKeyMethod = "/quorate.v1.Locks/Withdraw"
 )
 

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/lock"
 	"quorate/internal/testutil"
@@ -103,6 +105,46 @@ func TestFreeLockWithLostOutcomeIsReleased(t *testing.T) {
 	for _, client := range []*clientv3.Client{c.NewClient(), c.StartProxy().NewClient()} {
 		requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
 	}
+}
+
+func TestLockThatLosesOutcomeAndAccessIsReleased(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	anonymous := c.NewClient()
+	enableAuth(t, anonymous)
+	root := logInUser(t, c, "root")
+	rootToken := testutil.RequireResult(anonymous.Authenticate(t.Context(), "root", "root"))(t).Token
+	// Only a replica can issue a cleanup token.
+	for _, issueCleanupToken := range []func() string{nil, func() string { return rootToken }} {
+		// One call has the lease of a holder, whose key must stay.
+		heldLeaseID := grantLease(t, root)
+		holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/held", heldLeaseID))(t)
+		for name, leaseID := range map[string]int64{"jobs/free": grantLease(t, root), "jobs/held": heldLeaseID} {
+			conn := &expiringConn{ClientConnInterface: anonymous.ActiveConnection(), workerConn: logInUser(t, c, "worker").ActiveConnection()}
+			service := lock.Register(grpc.NewServer(), conn, budget.New(1<<20), issueCleanupToken)
+			if response, err := service.Lock(testutil.NewContext(t), &v3lockpb.LockRequest{Name: []byte(name), Lease: leaseID}); err == nil {
+				t.Fatalf("Lock returned %v, expected the injected error", response)
+			}
+			service.Shutdown()
+		}
+		requireKeyCount(t, t.Context(), root, "jobs/free/", 0)
+		requireKeyCount(t, t.Context(), root, "jobs/held/", 1)
+		testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
+	}
+}
+
+// expiringConn sends the first transaction to workerConn and withholds its response. All other calls have only the credentials of their context.
+type expiringConn struct {
+	grpc.ClientConnInterface
+	workerConn grpc.ClientConnInterface
+	hasWritten atomic.Bool
+}
+
+func (c *expiringConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if method == pb.KV_Txn_FullMethodName && !c.hasWritten.Swap(true) {
+		return cmp.Or(c.workerConn.Invoke(ctx, method, request, response, options...), outcome.ErrResponseWithheld)
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 }
 
 func TestMemberRemovalDeletesKeysOfWaitingCalls(t *testing.T) { requireRemovalDeletesWaiter(t, false) }

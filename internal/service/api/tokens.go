@@ -73,13 +73,20 @@ func (b *Backend) IssueRootToken() string {
 	return b.machine.GetAuthState().SignToken(auth.Identity{Name: auth.RootName}, b.machine.GetLogTime()+b.options.TokenTTL)
 }
 
-// VerifyReceipt returns etcd's error unless receipt proves a put of key at revision. See wire.ReceiptField.
-func (b *Backend) VerifyReceipt(ctx context.Context, receipt, key []byte, revision int64) error {
-	err := b.waitForBarrier(ctx)
-	if err == nil && !b.machine.VerifyReceipt(receipt, key, revision) {
-		return rpctypes.ErrGRPCPermissionDenied
+// VerifyReceipt returns etcd's error unless receipt proves a put of key at revision, and otherwise that revision.
+// A revision of 0 stands for that of the current version. See wire.ReceiptField.
+func (b *Backend) VerifyReceipt(ctx context.Context, receipt, key []byte, revision int64) (int64, error) {
+	if err := b.waitForBarrier(ctx); err != nil {
+		return 0, err
 	}
-	return err
+	if revision == 0 {
+		latest, _, _ := b.machine.GetStore().GetLatest(key)
+		revision = latest.ModRevision
+	}
+	if !b.machine.VerifyReceipt(receipt, key, revision) {
+		return 0, rpctypes.ErrGRPCPermissionDenied
+	}
+	return revision, nil
 }
 
 // GetUserName returns the name of the caller of a generated handler, which is empty while auth is disabled.

@@ -34,7 +34,10 @@ const (
 func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 	if c.isOutcomeLost {
 		// After an error, c still describes the last answered write.
-		_ = s.retryUntilStopped(func() error { return s.recoverKey(ctx, c) })
+		if s.retryUntilStopped(func() error { return s.recoverKey(ctx, c) }) != nil && c.header == nil {
+			_ = s.retryUntilStopped(func() error { return s.withdrawCreatedKey(ctx, c) })
+			return
+		}
 	}
 	if c.header == nil || c.mayBeGranted {
 		return
@@ -70,15 +73,21 @@ func isOutcomeLost(err error) bool {
 
 // recoverKey adopts the key that a write without an outcome may have created, unless its kv.CreatorID shows that this call owns it.
 func (s *Service) recoverKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
-	if err != nil || len(response.Kvs) == 0 {
-		return err
-	}
 	hadHeader := c.header != nil
-	if err = s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision); err == nil && (hadHeader || c.header == nil) {
+	isFound, err := s.findKey(ctx, c)
+	if isFound && err == nil && (hadHeader || c.header == nil) {
 		_, err = s.adoptKey(ctx, c)
 	}
 	return err
+}
+
+// findKey is shareKey for the current version of the key.
+func (s *Service) findKey(ctx context.Context, c *contender) (isFound bool, err error) {
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
+	if err != nil || len(response.Kvs) == 0 {
+		return false, err
+	}
+	return true, s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision)
 }
 
 func (s *Service) deleteVersion(ctx context.Context, version *mvccpb.KeyValue) error {
@@ -94,15 +103,29 @@ func (s *Service) deleteWithoutAccess(ctx context.Context, version *mvccpb.KeyVa
 	if s.issueCleanupToken == nil {
 		return s.conn.Invoke(ctx, wire.WithdrawKeyMethod, version, &emptypb.Empty{})
 	}
-	// The certificate of the caller's connection may be revoked.
-	ctx = rpc.WithCallInfo(ctx, rpc.NewCallInfo(nil, nil))
-	return s.deleteVersion(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken()), version)
+	return s.deleteVersion(s.newCleanupContext(ctx), version)
+}
+
+// newCleanupContext replaces the caller's credentials, whose certificate may be revoked too. It needs issueCleanupToken.
+func (s *Service) newCleanupContext(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(rpc.WithCallInfo(ctx, rpc.NewCallInfo(nil, nil)), rpctypes.TokenFieldNameGRPC, s.issueCleanupToken())
+}
+
+// withdrawCreatedKey deletes the key if its only write is that of c, whose outcome is lost and whose caller may no longer read it.
+func (s *Service) withdrawCreatedKey(ctx context.Context, c *contender) error {
+	if s.issueCleanupToken == nil {
+		return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, Value: c.creatorSecret})
+	}
+	if _, err := s.findKey(s.newCleanupContext(ctx), c); err != nil || c.header == nil {
+		return err
+	}
+	return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision})
 }
 
 // RegisterWithdraw adds wire.WithdrawKeyMethod to the router of a replica.
-func (s *Service) RegisterWithdraw(router *rpc.Router, verifyReceipt func(ctx context.Context, receipt, key []byte, revision int64) error) {
-	rpc.RegisterMethod(router, wire.WithdrawKeyMethod, func(ctx context.Context, version *mvccpb.KeyValue) (*emptypb.Empty, error) {
-		if err := verifyReceipt(ctx, version.Value, version.Key, version.ModRevision); err != nil {
+func (s *Service) RegisterWithdraw(router *rpc.Router, verifyReceipt func(ctx context.Context, receipt, key []byte, revision int64) (int64, error)) {
+	rpc.RegisterMethod(router, wire.WithdrawKeyMethod, func(ctx context.Context, version *mvccpb.KeyValue) (_ *emptypb.Empty, err error) {
+		if version.ModRevision, err = verifyReceipt(ctx, version.Value, version.Key, version.ModRevision); err != nil {
 			return nil, err
 		}
 		return &emptypb.Empty{}, s.deleteWithoutAccess(ctx, version)
