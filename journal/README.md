@@ -187,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
+| [revoked-proxy-connection](revoked-proxy-connection.md) | Revoking a proxy's replaced certificate failed its workers |
 | [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |
 | [proxy-silent-connection](proxy-silent-connection.md) | A silent data connection stalled a proxy for 15 s |
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |

@@ -90,7 +90,7 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 // resolveCaller is confirmCaller with the user. A proxy's caller keeps the result until the auth state changes.
 func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, err error) {
 	state := b.machine.GetAuthState()
-	if err := b.checkConnection(state, getConnection(info)); err != nil || !state.IsEnabled {
+	if err := b.checkConnection(state, info); err != nil || !state.IsEnabled {
 		return resolution, err
 	}
 	caller, isBatched := info.(*batchrpc.Caller)

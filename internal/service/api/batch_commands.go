@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"time"
 	"unsafe"
@@ -131,6 +132,11 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 		return true
 	}
 	identity, write, err := c.checkRequest(current)
+	// A proposed refusal would be the write's final outcome. The proxy sends the same number again on its next connection.
+	if err != nil && errors.Is(b.checkConnection(b.machine.GetAuthState(), c.Caller), batchrpc.ErrRevokedProxy) {
+		c.failCopy(flushQueue, batchrpc.ErrRevokedProxy)
+		return true
+	}
 	if resolution := c.Caller.GetResolution(); resolution != nil && identity.CredentialVersion != 0 {
 		// Only a change after StateVersion can revoke the token, so apply decides alike for both versions.
 		// That one is the same for all callers, and takes no space in a packed command.

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 var errRemoteWithoutAuth = status.Error(codes.PermissionDenied, "quorate: this replica has no --trusted-ca-file, so it refuses other machines while auth is disabled")
@@ -24,8 +25,12 @@ func getConnection(info rpc.CallInfo) rpc.CallInfo {
 }
 
 // checkConnection repeats, for each request, the checks that the listener made when it accepted the connection. They apply with or without a token.
-func (b *Backend) checkConnection(state *auth.State, connection rpc.CallInfo) error {
+func (b *Backend) checkConnection(state *auth.State, info rpc.CallInfo) error {
+	connection := getConnection(info)
 	if certificate := connection.GetCertificate(); certificate != nil && state.IsRevoked(certificate.Fingerprint) {
+		if _, isBatched := info.(*batchrpc.Caller); isBatched || info.HasMetadata(wire.ProxiedMetadataKey) {
+			return batchrpc.ErrRevokedProxy
+		}
 		return certificate.CheckValidity(true, 0)
 	}
 	if b.options.RequiresAuth && !state.IsEnabled && !isLocalHost(connection.GetRemoteHost()) {

@@ -33,7 +33,7 @@ func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wra
 func (b *Backend) verifyRenewalToken(caller *batchrpc.Caller) (identity auth.Identity, isValid bool) {
 	state := b.machine.GetAuthState()
 	token, hasPrefix := strings.CutPrefix(caller.Token, renewalTokenPrefix)
-	if !hasPrefix || !state.IsEnabled || b.checkConnection(state, caller.Connection) != nil {
+	if !hasPrefix || !state.IsEnabled || b.checkConnection(state, caller) != nil {
 		return identity, false
 	}
 	resolution := caller.GetResolution()

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -82,7 +83,7 @@ func (*watchService) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.
 }
 
 func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
-	return &watchSession{backend: s.backend, info: info, connection: getConnection(info)}
+	return &watchSession{backend: s.backend, info: info, origin: info}
 }
 
 // OpenTokenSession gives the subscriber no identity from the certificate of feed, because a proxy does not lend it.
@@ -94,9 +95,10 @@ func (s *watchService) OpenTokenSession(feed rpc.CallInfo, token string) watch.S
 type watchSession struct {
 	backend *Backend
 	// identity replaces info once it is determined, so an open stream outlives its token's expiry. Revocation still ends it.
-	info       rpc.CallInfo
-	identity   auth.Identity
-	connection rpc.CallInfo
+	info     rpc.CallInfo
+	identity auth.Identity
+	// origin is the initial info, whose connection is checked with every grant.
+	origin rpc.CallInfo
 }
 
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
@@ -124,22 +126,27 @@ func (p pendingGrant) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 }
 
 func (s *watchSession) CheckAccess(selector *watch.Selector) error {
-	if err := s.backend.checkConnection(s.backend.machine.GetAuthState(), s.connection); err != nil {
-		return watch.RefusalError(err.Error())
+	err := s.authorizeRange(selector)
+	if err == nil || errors.Is(err, batchrpc.ErrRevokedProxy) {
+		return err
+	}
+	return watch.RefusalError(err.Error())
+}
+
+func (s *watchSession) authorizeRange(selector *watch.Selector) error {
+	if err := s.backend.checkConnection(s.backend.machine.GetAuthState(), s.origin); err != nil {
+		return err
 	}
 	if s.info != nil {
 		identity, err := s.backend.confirmCaller(s.info)
 		if err != nil {
-			return watch.RefusalError(err.Error())
+			return err
 		}
 		if identity != (auth.Identity{}) {
 			s.info, s.identity = nil, identity
 		}
 	}
-	if err := s.backend.authorizeRead(s.identity, []byte(selector.Key), []byte(selector.End)); err != nil {
-		return watch.RefusalError(err.Error())
-	}
-	return nil
+	return s.backend.authorizeRead(s.identity, []byte(selector.Key), []byte(selector.End))
 }
 
 func (*watchSession) ReleaseGrant(*rpc.FlushQueue) {}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -180,10 +181,15 @@ func (f *feed) removeSubscription(id int64) {
 }
 
 // revokeSubscriptions removes and reports the subscriptions whose Grant was revoked.
+// If the feed's own connection is refused, it ends the feed, which the proxy resumes on another one.
 func (f *feed) revokeSubscriptions() {
 	var revokedIDs []int64
 	for id, subscription := range f.subscriptions {
-		if subscription.grant.CheckAccess(&subscription.watcher.group.Selector) != nil {
+		switch err := subscription.grant.CheckAccess(&subscription.watcher.group.Selector); {
+		case errors.Is(err, batchrpc.ErrRevokedProxy):
+			f.stream.finishStream(err)
+			return
+		case err != nil:
 			revokedIDs = append(revokedIDs, id)
 		}
 	}

@@ -57,9 +57,14 @@ func NewRangeResponse(header wire.Header, message []byte, isSingleKey bool) Resp
 	return Response{Form: FormMessage, Header: header, Body: message}
 }
 
-// IsReplicaFailure reports whether err describes only the replica that returned it, so that another attempt or another replica may succeed.
+// ErrRevokedProxy refuses a request that arrived on a proxy's connection whose certificate was revoked.
+// It says nothing about the caller. The replica closes that connection, and the proxy's next one may have a new certificate.
+var ErrRevokedProxy = status.Error(codes.Unavailable, "quorate: the certificate of the proxy's connection was revoked")
+
+// IsReplicaFailure reports whether err describes only the replica that returned it, or the connection to it, so that another attempt or another replica may succeed.
 func IsReplicaFailure(err error) bool {
-	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCStopped)
+	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCStopped) ||
+		errors.Is(err, ErrRevokedProxy)
 }
 
 // NewErrorResponse returns the FormError of err.
