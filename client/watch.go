@@ -42,13 +42,15 @@ type watcher struct {
 	needsProgress bool
 	// overlapsRevision requests revision again, because etcd sends no progress notice to a watch that starts in the future.
 	overlapsRevision bool
+	// waitsAtWatchLimit is for a cache, whose status shows that it is not current.
+	waitsAtWatchLimit bool
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
 }
 
 // Watch calls handleEvents with every change after revision to key, or to the range up to rangeEnd if that is not empty: in order,
 // once, and with whole revisions, also across failovers. About once a second it reports its progress with no events. It returns
-// the first error of handleEvents, the cause of ctx's end, rpctypes.ErrCompacted or ErrClusterChanged.
+// the first error of handleEvents, the cause of ctx's end, rpctypes.ErrCompacted, ErrClusterChanged, or a server's refusal, as at its limit of watches.
 func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func(events []*mvccpb.Event, reachedRevision int64) error) error {
 	var handlerErr error
 	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true}
@@ -63,7 +65,7 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 }
 
 // runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
-// Without needsProgress, nothing else would show that a watch is refused, so it also returns an error of outcome.IsWatchLimit.
+// Unless waitsAtWatchLimit, it also returns an error of outcome.IsWatchLimit.
 func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	// Without this, etcd keeps a stream open on a member that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
@@ -96,7 +98,7 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		stopFollowingLink()
 		// Without progress notices, a stream may rightly get no response.
 		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
-		if !w.needsProgress && outcome.IsWatchLimit(err) {
+		if !w.waitsAtWatchLimit && outcome.IsWatchLimit(err) {
 			limitErr, err = err, nil
 		}
 		return err

@@ -9,8 +9,10 @@
 **Fix.** A Go holder reads its two keys every 0.5 s meanwhile, and a Python holder every 2 s. A waiter fails with the server's error, and withdraws its key.
 It cannot poll, because only a watch shows that no try-lock was granted between its token and its turn.
 
+`Watch` and `quorate watch`, which were silent there, return the error too. A cache waits, and says that it is not current.
+
 **Failed attempt.** Python's holders were left as they were, because one lock noticed its loss at once. But each refusal restarted their shared stream, so the tester's 200 locks took over 40 s.
 
 **Cost.** At the limit, four reads a second for each held lock. A deletion of `NAME` then ends the lock, for the same reason.
 
-**Tests.** `TestLibraryLocksAtWatchLimit`, `test_locks_at_watch_limit`.
+**Tests.** `TestLibraryLocksAtWatchLimit`, `TestWatchCommandFailsAtWatchLimit`, `test_locks_at_watch_limit`.

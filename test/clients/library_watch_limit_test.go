@@ -25,3 +25,10 @@ func TestLibraryLocksAtWatchLimit(t *testing.T) {
 		f.waitForCause(lock.Context(), client.ErrLockLost)
 	}
 }
+
+func TestWatchCommandFailsAtWatchLimit(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=128MiB"}})
+	cluster.FillWatchLimit(t, c.NewClient())
+	expectExit(t, startCommand(t, c, "watch", "key"), 1, `.*the limit of \d+ watches per process is reached.*`)
+}
