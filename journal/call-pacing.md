@@ -40,8 +40,10 @@ Each cell is one run on a shared machine.
 | A spike of 500 ms for 3 s | 16,746; 182 | 25,150; 0 | 25,198; 0 |
 | Ten Node workers with synchronous tasks: the longest call | 15.2 s | 2.1 s | 2.2 s |
 
+Node workers also lost live leases, because each new keepalive stream waited behind their paced calls.
+
 The [byte window](direct-clients-on-full-link.md) had also closed, paused and limited the call window after late probes, which was undone for the same reason.
-With that, the small calls on 150 KB/s had cost 5 to 7 leases. Without it, three times a link of 100 KB/s cost 52 of 80, about as many as `0f4185e` loses.
+With that, the small calls on 150 KB/s had cost 5 to 7 leases. Without it they cost 23, and `0f4185e` loses 49.
 
 **What a further attempt needs.** Proof that the delay falls with the rate, as a proxy gets from its [drains](flow-control.md).
 Pacing also left the first second of a burst unprotected, so it lost leases at 15 times a link, and with replicas that barely served their normal load it lost about as many as before.

@@ -34,6 +34,7 @@ own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 an
 Nor does it hold while restores follow each other faster than a proxy accepts a new cluster (3 seeds, up to 3.4 s).
 
 Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
+Separate reads have since got [a window](separate-read-window.md), but `TestKnownIssueLargeReadsOnNarrowLinkStarveWritesOfProxy` still shows it with real processes and responses of 500 KB.
 
 ## The remaining late calls
 

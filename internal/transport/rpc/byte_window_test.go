@@ -147,11 +147,23 @@ func TestRoundsGrowWhenOnlyClientDelaysThem(t *testing.T) {
 	peer.requireResponseWithinRounds(t, 15, peer.runLongTasks)
 }
 
+// delayFrame sends a frame that takes as long as a round trip of a distant client.
+func (p *rawPeer) delayFrame() {
+	defer p.holdPartialFrame()()
+	time.Sleep(600 * time.Millisecond)
+}
+
 func TestRoundsGrowAfterLastingRiseOfLatency(t *testing.T) {
 	t.Parallel()
 	peer, _ := startLimitedPeer(t)
-	peer.requireResponseWithinRounds(t, 30, func() {
-		defer peer.holdPartialFrame()()
-		time.Sleep(600 * time.Millisecond)
-	})
+	peer.requireResponseWithinRounds(t, 30, peer.delayFrame)
+}
+
+// Until the base has risen, a longer path looks like a queue.
+func TestKnownIssueRiseOfLatencySlowsLargeResponses(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	peer, _ := startLimitedPeer(t)
+	// Rounds that double from the start carry the response in six.
+	peer.requireResponseWithinRounds(t, 7, peer.delayFrame)
 }
