@@ -127,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
 | [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
 | [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
+| [full-scale-reports](full-scale-reports.md) | Refusals and a slow start that smaller runs did not show |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
 | [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |

@@ -27,3 +27,30 @@ Whole pages alone fail once distinct pages fill the shard's share. They were lef
 **Cost.** Up to 2 KiB per cached page, within the cache's limit.
 
 **Tests.** `TestLaggingWatchersWithSmallWindowsSharePages`: 20 streams read each event 338 times from the store without the fix. `TestSuffixOfCachedPageEqualsPageFromStore` and `TestHeldSuffixesChargeTheirPageOnce`.
+
+## What remains
+
+A watcher that shares no page costs several times as much as a live one, so a process that is fast enough for live watchers can be too slow for the same ones once they lag. No run had a violation.
+
+| One run each; million deliveries/s | Offered | After the pause | With whole pages too |
+|---|---|---|---|
+| A rack proxy, 2,000 streams, a pause of 3 s | 8 | 3 to 4; the delay grows | 3 to 10 in one run, and 4 to 6 in another, with cut-offs after 30 s |
+| The same with 1,000 streams and one core | 5 | 3.5 at first, and above 5 after 3 s | Normal after 7 s |
+| A replica with a cache of 2 MiB, 1,000 streams, a pause of 8 s: 4 MB of events | 10 | 6 to 10; the delay grows | 2 to 7, with cut-offs |
+
+A proxy copies a page from its log for each response, and decodes the events that it sends. Each took 22% of its time, so shared pages alone would probably not suffice.
+On a replica, cursors that span more than the cache evict each other's pages. Serving the oldest cursors first would gather them, but changes the fairness between streams. Neither was built.
+`TestKnownIssueProxyRebuildsPageForEachSmallWindow` and `TestKnownIssueWatchersSpreadBeyondPageCacheRebuildPages` count the repeated work.
+
+## The original run
+
+It used the `lean` client, with which no run here collapsed, so its cause may be another. Before the fix, on two cores:
+
+| `broadcast`, `lean` | Result |
+|---|---|
+| 4,000 streams, 80 million offered | 39 million delivered; complete afterwards |
+| 22,400 streams, 448 million offered for 2 s, as in that run | 39 million, p99 14 s; complete afterwards |
+| The same for 3.5 s, with four cores for the replica and one shard in the generator | 15 million; 22,396 watches were cut off explicitly |
+| 22 to 32 million offered; the replica or the generator is stopped for 1.5 to 2 s, in four runs | Normal after 3 to 11 s |
+
+A p99 of many seconds is no collapse by itself: it includes the wait for everything that was offered above the capacity.

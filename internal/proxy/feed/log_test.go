@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/service/watch"
+	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
 
@@ -81,6 +82,24 @@ func TestWatchersAtDifferentRevisionsReachSharedPages(t *testing.T) {
 	}
 	if len(isPageStart) > maxPositionCount {
 		t.Errorf("%d watchers read pages at %d positions, expected at most %d", watcherCount, len(isPageStart), maxPositionCount)
+	}
+}
+
+// A stream with a small window takes only the first events of each page, so its cursor is rarely at the end of one.
+func TestKnownIssueProxyRebuildsPageForEachSmallWindow(t *testing.T) {
+	testutil.ExpectFailure(t)
+	const watcherCount, blockCount, eventsPerBlock, minEventsPerResponse, maxCopiesPerEvent = 20, 100, 200, 100, 10
+	reader, events := openTestLog(blockCount, eventsPerBlock, 1)
+	var copyCount int
+	for index := range int64(watcherCount) {
+		for revision, lastRevision := 1+index, int64(len(events)); revision <= lastRevision; revision += minEventsPerResponse + index {
+			if page := readBulkPage(reader, allKeys, revision, lastRevision); page.IsTransient {
+				copyCount += page.EventCount
+			}
+		}
+	}
+	if copyCount > maxCopiesPerEvent*len(events) {
+		t.Errorf("%d watchers copied each event %d times, expected at most %d", watcherCount, copyCount/len(events), maxCopiesPerEvent)
 	}
 }
 

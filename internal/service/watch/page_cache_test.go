@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/kv"
+	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 )
 
@@ -38,8 +39,19 @@ type smallWindowStream struct {
 func (s *smallWindowStream) GetWritableBytes() int { return s.windowBytes }
 
 func TestLaggingWatchersWithSmallWindowsSharePages(t *testing.T) {
+	checkPageSharing(t, Options{}, 7)
+}
+
+func TestKnownIssueWatchersSpreadBeyondPageCacheRebuildPages(t *testing.T) {
+	testutil.ExpectFailure(t)
+	// The cache has 512 KiB, and the start revisions span about twice that.
+	checkPageSharing(t, Options{Limits: GetDefaultLimits(16 << 20)}, 900)
+}
+
+// checkPageSharing lets streams catch up from start revisions that are revisionDistance apart.
+func checkPageSharing(t *testing.T, options Options, revisionDistance int) {
 	const streamCount, eventCount, maxReadsPerEvent = 20, 20_000, 10
-	h := newHarness(t, Options{})
+	h := newHarness(t, options)
 	backend := &costCountingBackend{harness: h}
 	h.hub = NewHub(backend, h.hub.options)
 	var lastRevision int64
@@ -48,7 +60,7 @@ func TestLaggingWatchersWithSmallWindowsSharePages(t *testing.T) {
 	}
 	streamsByStartRevision := map[int64]*fakeStream{}
 	for index := range streamCount {
-		s, startRevision := &fakeStream{harness: h}, lastRevision-eventCount+1+int64(7*index)
+		s, startRevision := &fakeStream{harness: h}, lastRevision-eventCount+1+int64(revisionDistance*index)
 		s.receiver = h.hub.AcceptWatchStream(nil, &smallWindowStream{s, 2048 + 100*index})
 		s.createWatch(&createMessage{Key: []byte("key/"), RangeEnd: []byte("key0"), StartRevision: startRevision})
 		streamsByStartRevision[startRevision] = s
