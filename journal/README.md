@@ -130,6 +130,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [full-scale-reports](full-scale-reports.md) | Refusals and a slow start that smaller runs did not show |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
 | [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
+| [grpc-go-stream-memory](grpc-go-stream-memory.md) | With `--transport grpc-go`, streams without credentials killed a replica |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,8 +41,10 @@ type httpTransport struct {
 	pipeWriter *io.PipeWriter
 	options    *rpc.ServerOptions
 	// flushSignal follows each message that net/http has accepted.
-	flushSignal      rpc.WakeSignal
-	hasWriteDeadline bool
+	flushSignal         rpc.WakeSignal
+	hasWriteDeadline    bool
+	hasUnflushedMessage atomic.Bool
+	charge              callCharge
 
 	// bindStream sets these three.
 	stream  grpc.ServerStream
@@ -194,12 +197,14 @@ func (t *httpTransport) sendResponse(part []byte) error {
 	}
 	message := t.response
 	t.response = nil
+	t.hasUnflushedMessage.Store(true)
 	if err := t.stream.SendMsg(ownedMessage(message)); err != nil {
 		return err
 	}
 	if err := t.flushSignal.WaitForSignal(t.stream.Context()); err != nil {
 		return err
 	}
+	t.hasUnflushedMessage.Store(false)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.responseMemory != nil {

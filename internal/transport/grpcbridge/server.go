@@ -23,7 +23,7 @@ type transportKey struct{}
 type requestContextKey struct{}
 
 // NewHTTPHandler serves the gRPC calls of an http.Server with grpc-go, and passes other requests to next. The
-// context of each request must have an rpc.CallInfo. Streaming calls end with shutdownCtx.
+// context of each request must have an rpc.CallInfo and a PausingConn. Streaming calls end with shutdownCtx.
 //
 // grpc-go's own HTTP/2 server would not tell when it buffers or frees a message, which the output budget must know.
 func NewHTTPHandler(shutdownCtx context.Context, router *rpc.Router, options rpc.ServerOptions, next http.Handler) http.Handler {
@@ -42,6 +42,9 @@ func NewHTTPHandler(shutdownCtx context.Context, router *rpc.Router, options rpc
 		}
 		transport := newHTTPTransport(writer, request, &options)
 		defer transport.releaseResponse()
+		transport.charge.conn = request.Context().Value(pausingConnKey{}).(*PausingConn)
+		transport.charge.setUncharged(true)
+		defer transport.charge.endCall()
 		ctx := context.WithValue(request.Context(), requestContextKey{}, request.Context())
 		request = request.WithContext(context.WithValue(ctx, transportKey{}, transport))
 		request.Body = transport.pipeReader
@@ -68,8 +71,11 @@ func serveStream(shutdownCtx context.Context, router *rpc.Router, stream grpc.Se
 				return err
 			}
 		}
+		transport.charge.setUncharged(false)
 		return serveBridgedCall(ctx, shutdownCtx, target, description, transport)
 	})
+	// An unflushed message may need a WINDOW_UPDATE or a reset, which a paused connection would not read.
+	defer transport.charge.setUncharged(!transport.hasUnflushedMessage.Load())
 	if !target.IsUnary || err == nil {
 		return err
 	}

@@ -133,7 +133,7 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	if err != nil {
 		return context.WithValue(ctx, refusalKey{}, err)
 	}
-	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(ctx, conn), &rpc.CallDescription{Peer: peer})
+	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(grpcbridge.WithPausingConn(ctx, conn), conn), &rpc.CallDescription{Peer: peer})
 }
 
 // GetRPCServer returns the server of the gRPC connections, or nil with UseGRPCGo.
@@ -182,6 +182,9 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 	ctx, cancel := context.WithTimeout(s.shutdownCtx, s.options.HandshakeTimeout)
 	defer cancel()
 	socket, rawSocket := pending.socket, pending.socket
+	if s.options.UseGRPCGo {
+		socket = grpcbridge.NewPausingConn(socket)
+	}
 	conn := &reactor.Conn{Conn: socket}
 	var prefix []byte
 	var isGRPCOnly, isHTTP2 bool
