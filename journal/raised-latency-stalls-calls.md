@@ -13,4 +13,8 @@
 **Cost.** Such a connection is still slow for 5 to 10 s after the rise, if it carries large messages. Eight clients with values of 50 KB and a deadline of 2 s had 48 timeouts after a rise of 400 ms,
 and 12 in a spike of 500 ms for 3 s. `0f4185e` has none. A rise of 200 ms or a loss of 3% caused none.
 
+**Open.** Another tester combined the two, with values of 100 KB. After a rise to 100 ms with 1% loss, ten clients completed 342 and 374 of 540 calls, against 534 on `0f4185e`, and did not recover within 54 s.
+Sixty clients completed 226 against 661. No lease was lost. By reading, a rise below 225 ms never becomes the base, so the limit grows by an eighth per round, and each retransmission halves it.
+The byte window stays, because without it a full link costs clients their leases. `TestKnownIssueRiseOfLatencySlowsLargeResponses` shows the case without loss.
+
 **Test.** rpc: `RoundsGrowAfterLastingRiseOfLatency`.

@@ -110,7 +110,10 @@ func TestOverdueSocketWithRenewalsOvertakesLighterOnes(t *testing.T) {
 	}
 	renewing.sendInput(0, heavyBytes)
 	other.sendInput(0, heavyBytes)
-	poller.Poll(new(FlushQueue), 0)
+	// One poll may end at maxPollDuration.
+	for renewing.byteCount+other.byteCount < 2*heavyBytes {
+		poller.Poll(new(FlushQueue), 0)
+	}
 	for _, handler := range handlers {
 		handler.sendInput(handler.byteCount, 10)
 	}
@@ -121,7 +124,11 @@ func TestOverdueSocketWithRenewalsOvertakesLighterOnes(t *testing.T) {
 		slot := &poller.slots[index]
 		slot.readyTime, slot.markTime, slot.quantumTime = poller.now-2*maxRenewalWait, poller.now-2*maxRenewalWait, poller.now-2*maxRenewalWait
 	}
-	if poller.Poll(new(FlushQueue), 0); renewing.byteCount != heavyBytes+10 || other.byteCount != heavyBytes {
+	// These are the quanta of one poll, unless it ends at maxPollDuration.
+	for endCount := poller.eventCount + maxQuantaPerPoll; poller.eventCount < endCount && renewing.byteCount == heavyBytes; {
+		poller.Poll(new(FlushQueue), 0)
+	}
+	if renewing.byteCount != heavyBytes+10 || other.byteCount != heavyBytes {
 		t.Errorf("the heavy sockets with and without renewals received %d and %d bytes, expected %d and %d", renewing.byteCount, other.byteCount, heavyBytes+10, heavyBytes)
 	}
 }
