@@ -30,8 +30,9 @@ def check_rejected_renewals(deployment: Deployment, session_count: int, response
         assert not any(session.wait_until_ended(0.01) for session in permitted)
 
 
-def test_many_rejected_renewals_end_no_other_session(deployment: Deployment) -> None:
-    check_rejected_renewals(deployment, 200, response_delay=0.2)
+@pytest.mark.parametrize("response_delay", [0, 0.2])
+def test_many_rejected_renewals_end_no_other_session(deployment: Deployment, response_delay: float) -> None:
+    check_rejected_renewals(deployment, 200, response_delay)
 
 
 @pytest.mark.xfail(reason="known issue: isolated leases are renewed 48 at a time")

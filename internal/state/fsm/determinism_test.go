@@ -127,6 +127,26 @@ func compareReplicas(t *testing.T, random *rand.Rand) {
 	}
 }
 
+func TestOrderOfLateLeasesDoesNotDependOnProgressOfDeletion(t *testing.T) {
+	t.Parallel()
+	var hashes [2]uint64
+	for index, isDeletionPending := range []bool{false, true} {
+		m := newNewestMachine(t)
+		for id := int64(1); id <= 3; id++ {
+			m.applyRequest(&pb.LeaseGrantRequest{ID: id, TTL: 1})
+			m.putKeys(fmt.Sprint(id, "/"), 20_000, id)
+		}
+		if m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("3/"), RangeEnd: []byte("3/05000")}); !isDeletionPending {
+			m.GetHash()
+		}
+		m.setLogTime(2 * time.Second)
+		hashes[index] = m.GetPartialHash()
+	}
+	if hashes[0] != hashes[1] {
+		t.Errorf("the partial hash during the deletion is %x, expected %x", hashes[1], hashes[0])
+	}
+}
+
 func TestLargeLeaseMarkDoesNotDependOnProgressOfDeletion(t *testing.T) {
 	t.Parallel()
 	for _, isDeletionPending := range []bool{false, true} {

@@ -147,6 +147,23 @@ func TestRoundsGrowWhenOnlyClientDelaysThem(t *testing.T) {
 	peer.requireResponseWithinRounds(t, 15, peer.runLongTasks)
 }
 
+// runSilentTask neither sends nor reads, as a blocked event loop does.
+func runSilentTask() { time.Sleep(600 * time.Millisecond) }
+
+func TestSilentClientOnIdleLinkIsNotLimited(t *testing.T) {
+	t.Parallel()
+	peer, probePayload := startProbedPeer(t, "tcp", "127.0.0.1:0")
+	time.Sleep(time.Second)
+	_ = peer.framer.WritePing(true, probePayload)
+	peer.requireResponseWithinRounds(t, 2, runSilentTask)
+}
+
+func TestRoundsGrowWhenOnlySilentClientDelaysThem(t *testing.T) {
+	t.Parallel()
+	peer, _ := startLimitedPeer(t)
+	peer.requireResponseWithinRounds(t, 15, runSilentTask)
+}
+
 // delayFrame sends a frame that takes as long as a round trip of a distant client.
 func (p *rawPeer) delayFrame() {
 	defer p.holdPartialFrame()()
