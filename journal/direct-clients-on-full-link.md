@@ -23,7 +23,7 @@ Each cell is one run.
 **Cost.** A busy connection that renews leases gets up to three PINGs a second. While it is limited, a request above 1 KiB takes at least one more round trip.
 A fast connection is limited too when three others are slow, for ten rounds or 10 s. Goodput with large messages stays low, at 4 calls a second of 17 or 40: equal shares of the link complete few of them in time.
 
-**Since then** the byte window [requires evidence of a slow link](busy-client-throttled.md), and [no longer changes the call window](call-pacing.md).
+**Since then** the byte window [requires evidence of a slow link](busy-client-throttled.md), and [no longer changes the call window](call-pacing.md). The figures on this page precede that. The small calls now cost 23 sessions.
 
 **Open.** On the link of 150 KB/s, whose queue holds ten full packets, 7 sessions were lost at three times the capacity as well. In a trace, the frame that closes a call window was unacknowledged for 18 s,
 and 485 calls that were about to expire passed through one free stream meanwhile. A window of one call, closing it after cancellations, and a first probe that is overdue after 150 ms each still lost 3 to 12.
