@@ -22,7 +22,9 @@ A draft with a limit of 50 ms was dropped in review, for two reasons. One client
 Over TCP a change therefore gets 60 ms at its second position instead of up to 1 s, and waits for its client for as long as it delays nobody.
 It made `--replace` fail large puts of a client with a round trip of 30 ms, in 3 of 3 runs. A connection without streams ended all its confirmations at the next ACK, even that of a background PING which preceded the handover's GOAWAY. Now only a draining one does (`TestHandoverIgnoresAckOfEarlierPing`).
 A tester (a model) found that distant clients which write every 12 s lost their verdict each time. Each such write held the others for 40 ms, and its credit for 100 ms without a sample that could grow the window.
-A connection that never had a prompt ACK now stays slow, and over TCP the credit returns with the position. Beside 300 first writes of 100 KB at 200 ms, a local put of 100 KB took up to 0.6 s instead of 2.1 s. Beside 1,000 occasional writers, the median read took 1 ms instead of 23 (one run each).
+A connection that never had a prompt ACK now stays slow. Beside 1,000 occasional writers, the median read took 1 ms instead of 23 (one run each, with the next change too).
+Returning the credit with the position was undone. Beside 300 first writes of 100 KB at 200 ms, it cut a local put of 100 KB from 2.1 s to 0.6 s. But another tester showed that writes of 500 KB then took twice as long, and timed out or were refused.
+So first writes still delay others, and a proxy of 256 MiB refused 372 of 600 (`TestKnownIssueFirstWritesOfDistantClientsDelayOthers`).
 PINGs at the start of each connection were rejected: grpcio reads its socket only during a call, so an idle client would count as slow and lose the order.
 
 **Another tester** then found five more defects. A client whose event loop ran only every 600 ms could never answer in time, and so never write; after two such answers it is now checked as over TCP. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.

@@ -22,7 +22,7 @@ const (
 	// After creditTicks it returns its credit, which other clients need. After maxUnconfirmedTicks it is refused, because it holds memory.
 	creditTicks, maxUnconfirmedTicks = 10, 300
 	// Over TCP, late answers are usual, and a proxy can have thousands of clients. So a change
-	// returns its credit with its position, gets only tcpBlockingTicks at its next positions, and waits for no PING after maxTCPLostCount.
+	// gets only tcpBlockingTicks at its next positions, and waits for no PING after maxTCPLostCount.
 	tcpBlockingTicks, maxTCPLostCount = 6, 3
 )
 
@@ -223,7 +223,7 @@ func (o *callOrder) takeExpiredLocked(flushQueue *rpc.FlushQueue) (expired []*po
 	for _, clientID := range slices.Sorted(maps.Keys(o.suspended)) {
 		client := o.suspended[clientID]
 		client.changes = slices.DeleteFunc(client.changes, func(p *position) bool {
-			if p.call.lane != nil && (p.isOverTCP || o.tickCount-client.startTick > creditTicks) && p.call.tryReserveDedicatedCall() {
+			if p.call.lane != nil && o.tickCount-client.startTick > creditTicks && p.call.tryReserveDedicatedCall() {
 				p.call.returnCredit(flushQueue)
 			}
 			hasExpired := o.hasExpiredLocked(p)

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -77,6 +78,31 @@ func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	testutil.WaitUntil(t, "the request is written", func() bool { return socket.getHeldBytes() > valueBytes })
 	socket.sendOutput(socket.getHeldBytes(), true)
 	cluster.WaitForKeyCount(t, c.NewClient(), "second", 1)
+}
+
+func TestKnownIssueFirstWritesOfDistantClientsDelayOthers(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	local, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 60_000)}
+	var writers errgroup.Group
+	for range 100 {
+		socket := testutil.RequireResult(net.Dial("tcp", proxy.ClientAddress))(t)
+		distant := pb.NewKVClient(newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil))
+		writers.Go(func() error {
+			_, err := distant.Put(ctx, put)
+			return err
+		})
+	}
+	var maxLatency time.Duration
+	for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
+		startTime := time.Now()
+		testutil.RequireResult(local.Put(ctx, put))(t)
+		maxLatency = max(maxLatency, time.Since(startTime))
+	}
+	if testutil.RequireNoError(t, writers.Wait()); maxLatency > 150*time.Millisecond {
+		t.Errorf("a local put took %v, expected at most 150ms", maxLatency)
+	}
 }
 
 // A congestion that starts suddenly delays the first ACK beyond the 3 s after which a write on a Unix socket is refused.
