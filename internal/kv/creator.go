@@ -2,7 +2,7 @@ package kv
 
 import (
 	"crypto/hmac"
-	"crypto/sha512"
+	"crypto/sha256"
 	"encoding/binary"
 )
 
@@ -26,7 +26,7 @@ func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 
 // DeriveCreatorID returns the ID of a call that can prove, by revealing secret, that it created key.
 func DeriveCreatorID(key, secret []byte) CreatorID {
-	signer := hmac.New(sha512.New, secret)
+	signer := hmac.New(sha256.New, secret)
 	signer.Write(key)
 	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, 1)
 }
