@@ -6,12 +6,12 @@
 
 **Cause.** Only the native transport replaced that status.
 
-**Fix.** A unary call of this transport also waits a second for the client's cancellation, and then ends with `Unavailable`.
+**A second symptom.** The same tester saw 124 of 500 puts executed whose cancellations had reached the socket of a paused replica; the native transport executed none.
+Go's HTTP server starts a handler before it parses the next frame, and lets a handler neither send a PING nor learn how far it has parsed.
 
-**Cost.** None for a call that ends in time.
+**Fix.** Each check of the native transport needed a copy in this one, and net/http has no hook for [some](grpc-go-stream-memory.md). So the second transport is gone. The flag is still accepted, with a notice.
+grpc-go behind the native transport's HTTP adapter was rejected: it would keep a second set of budgets and deadlines, and would no longer be the independent HTTP/2 that the flag was for.
 
-**Test.** e2e: `WriteIsNotRepeatedAfterServerDeadline/grpc-go`.
+**Cost.** An operator can no longer compare the two transports. The tests of `rpc` still do, with grpc-go's own server.
 
-**Open.** The same tester saw 124 of 500 puts executed whose cancellations had reached the socket of a paused replica; the native transport executed none. None overwrote a later put.
-Go's HTTP server starts a handler before it parses the next frame, and lets a handler neither send a PING nor learn how far it has parsed. An empty socket says nothing about the server's own buffer. No fix was tried.
-`TestKnownIssueGRPCGoTransportExecutesWriteCanceledDuringPause` shows it.
+**Tests.** e2e: `WriteIsNotRepeatedAfterServerDeadline/grpc-go`, and `WriteCanceledDuringPauseIsNotExecutedWithTransportFlag`, in which all 50 keys were written before the fix.

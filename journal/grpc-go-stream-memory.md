@@ -6,16 +6,9 @@
 
 **Cause.** net/http starts a goroutine for each stream, and grpc-go more, before the budget can refuse the call. A refused call then waited, uncharged, to write its status.
 
-**Fix.** `PausingConn` stops reading a connection while 64 of its calls wait to start or to write their status. A call with an unflushed message is not counted, because it may need input to end.
-A lower `MaxConcurrentStreams` was rejected: waiting `Lock` calls would block a client's other calls, and [gRPC's C-core handles such a limit badly](stream-limit-breaks-grpcio.md).
+**A failed attempt** stopped reading a connection while 64 of its calls waited. That bound was per connection: 100 connections still held 328 MiB.
+net/http also answers PING and SETTINGS itself, without a limit or a hook.
 
-**Cost.** One mutex per read and per call, with that transport only. A client that leaves 64 statuses unread is not read either.
+**Fix.** [The native transport serves every client](grpc-go-deadline.md). net/http keeps HTTP/1.1, and tells a refused connection the reason before it closes it.
 
-**Test.** rpc: `GRPCGoServerBoundsCallsWhoseStatusIsUnread`.
-
-## What remains
-
-The bound is per connection. Each may also hold 64 open calls outside the budget, of about 50 KiB each: 100 connections held 328 MiB (`TestKnownIssueGRPCGoStreamsOfManyConnectionsExceedBudget`).
-Charging those would let one client get everybody's renewals refused. Plain HTTP/2 requests, and calls that end with an unflushed message, are not counted either.
-
-net/http handles PING and SETTINGS itself and has no hook for them, so a limit would need a second frame parser (`TestKnownIssueGRPCGoServerAcceptsPingFlood`). It was not attempted.
+**Tests.** rpc: `ServerBoundsCallsWhoseStatusIsUnread`, `StreamsOfManyConnectionsStayWithinBudget` and `PingFloodEndsConnection`.

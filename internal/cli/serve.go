@@ -24,7 +24,7 @@ const (
 func newServeCommand() *cobra.Command {
 	var config server.Config
 	var logging logFlags
-	var readMode, transport string
+	var readMode string
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -36,7 +36,7 @@ func newServeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Logger = logging.buildLogger(command)
-			config.UseLeaderLease, config.UseGRPCGo = readMode == "lease", transport == "grpc-go"
+			config.UseLeaderLease = readMode == "lease"
 			err := server.Run(command.Context(), config)
 			switch {
 			case errors.Is(err, replica.ErrDiverged):
@@ -65,7 +65,8 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
-	addChoiceFlag(flags, &transport, "transport", "gRPC server; grpc-go is slower and serves to isolate transport problems", "native", "grpc-go")
+	addChoiceFlag(flags, new(string), "transport", "", "native", "grpc-go")
+	_ = flags.MarkDeprecated("transport", "the native transport serves every client") // The flag exists.
 
 	addListenerFlags(flags, &config.Security, &config.AllowedHosts, &config.ListenHealth)
 	flags.StringVar(&config.PeerTLS.Certificate, "peer-cert-file", "", "TLS certificate for connections between replicas")

@@ -42,7 +42,6 @@ type Config struct {
 
 	ElectionTimeout time.Duration
 	UseLeaderLease  bool
-	UseGRPCGo       bool
 	// The next four sizes get defaults if they are zero.
 	MemoryLimitBytes      int64
 	HistoryBytes          int64

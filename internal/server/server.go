@@ -210,7 +210,6 @@ func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRe
 		AllowedHosts:      allowedHosts,
 		GetRevocations:    getRevocations,
 		CheckRemoteAccess: checkRemoteAccess,
-		UseGRPCGo:         s.config.UseGRPCGo,
 	})
 }
 

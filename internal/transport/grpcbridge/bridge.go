@@ -1,4 +1,4 @@
-// Package grpcbridge connects the handlers of an rpc.Router to grpc-go: to its servers, and to its generated clients in the same process.
+// Package grpcbridge connects the handlers of an rpc.Router to grpc-go's generated clients in the same process.
 package grpcbridge
 
 import (
@@ -14,8 +14,7 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// blockingTransport is the server side of a call whose operations block:
-// a grpc-go stream or an in-process one.
+// blockingTransport is the server side of an in-process call, whose operations block.
 type blockingTransport interface {
 	// receiveRequest returns io.EOF after the last request. It must return when the call ends.
 	receiveRequest() ([]byte, error)
@@ -38,8 +37,6 @@ type bridgedCall struct {
 	isClosed      bool
 	// rawResponse, if not nil, takes the place of the receiver in a unary call.
 	rawResponse RawResponse
-	// httpTransport is nil for an in-process call.
-	httpTransport *httpTransport
 	// forwardsParts means that the transport takes each message with gRPC's prefix, and in parts.
 	forwardsParts bool
 
@@ -54,25 +51,20 @@ type bridgedCall struct {
 }
 
 // serveBridgedCall runs one call to its end and returns its status.
-// If shutdownCtx ends, a streaming call ends with Unavailable.
-func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, description *rpc.CallDescription, transport blockingTransport) error {
+func serveBridgedCall(ctx context.Context, target rpc.Route, description *rpc.CallDescription, transport blockingTransport) error {
 	call := &bridgedCall{CallDescription: description, ctx: ctx}
 	call.responses = rpc.NewMessageQueue(func(_ *rpc.FlushQueue, isFull bool) { call.isFull.Store(isFull) })
 	if local, isLocal := transport.(*localUnaryTransport); isLocal {
 		call.rawResponse, _ = local.response.(RawResponse)
 	}
-	call.httpTransport, _ = transport.(*httpTransport)
 	_, isLocalStream := transport.(*localStream)
-	call.forwardsParts = call.httpTransport != nil || (isLocalStream && ctx.Value(responsePartsKey{}) != nil)
+	call.forwardsParts = isLocalStream && ctx.Value(responsePartsKey{}) != nil
 	if target.UnaryHandler != nil {
 		return call.serveUnary(target.UnaryHandler, transport)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call.ctx, call.resumeSignal = ctx, rpc.NewWakeSignal()
-	if !target.IsUnary {
-		defer context.AfterFunc(shutdownCtx, func() { call.responses.CloseQueue(rpc.ErrShuttingDown) })()
-	}
 	var flushQueue rpc.FlushQueue
 	receiver := target.StreamHandler(&flushQueue, call)
 	flushQueue.Flush()
@@ -253,12 +245,6 @@ func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
 		c.receiverMutex.Unlock()
 		c.Finish(&flushQueue, err)
 		return
-	}
-	if c.httpTransport != nil {
-		if err := c.httpTransport.reserveResponse(response.TotalBytes); err != nil {
-			c.Finish(&flushQueue, err)
-			return
-		}
 	}
 	var prefix []byte
 	if c.forwardsParts {

@@ -51,7 +51,7 @@ func (l localConn) Invoke(ctx context.Context, method string, request, response 
 	if transport.request, err = rpc.MarshalMessage(request); err != nil {
 		return err
 	}
-	return serveBridgedCall(ctx, context.Background(), target, description, transport)
+	return serveBridgedCall(ctx, target, description, transport)
 }
 
 // RawResponse is passed to Invoke in place of a message, and receives the encoded response through one of its methods. They may block.
@@ -94,7 +94,7 @@ func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 		done:       make(chan struct{}),
 	}
 	go func() {
-		stream.err = serveBridgedCall(ctx, context.Background(), target, description, stream)
+		stream.err = serveBridgedCall(ctx, target, description, stream)
 		close(stream.done)
 	}()
 	return stream, nil

@@ -15,6 +15,7 @@ import (
 const (
 	// A notice is outageNoticeFlag, which starts no gRPC prefix, a code of four bytes and a message.
 	outageNoticeFlag     = 0x80
+	messagePrefixBytes   = 5
 	outageNoticeInterval = 5 * time.Second
 )
 

@@ -77,7 +77,7 @@ func (s *Server) closeInvalidConnections() {
 			delete(m.sockets, socket)
 		}
 	}
-	if revocations := s.options.GetRevocations(); s.rpcServer != nil && (revocations != m.checkedRevocations || clock.GetUnixSeconds() > m.earliestNotAfter) {
+	if revocations := s.options.GetRevocations(); revocations != m.checkedRevocations || clock.GetUnixSeconds() > m.earliestNotAfter {
 		m.checkedRevocations, m.earliestNotAfter = revocations, math.MaxInt64
 		s.rpcServer.CloseConnections(isInvalid)
 	}

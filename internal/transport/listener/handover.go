@@ -17,7 +17,7 @@ const (
 	handoverGracePeriod = 20 * time.Millisecond
 )
 
-// HandOver directs the clients' further calls to the process that now accepts connections. Open calls continue. It needs the native transport.
+// HandOver directs the clients' further calls to the process that now accepts connections. Open calls continue.
 func (s *Server) HandOver() {
 	s.isHandingOver.Store(true)
 	waitForStep(s.rpcServer.AnnounceHandover())

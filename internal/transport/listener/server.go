@@ -45,16 +45,12 @@ type Options struct {
 	GetRevocations func() Revocations
 	// HandshakeTimeout limits the TLS handshake, and the waits for the first bytes, for HTTP headers and for a body. The default is 20 s.
 	HandshakeTimeout time.Duration
-	// UseGRPCGo serves HTTP/2 with net/http and grpc-go, an independent implementation. It is off because
-	// it needs several times the CPU per request and the memory per connection. Turn it on to
-	// check whether a client's problem is caused by the native transport. See journal/transport.md.
-	UseGRPCGo bool
 }
 
 // Server serves gRPC and plain HTTP on the same listeners.
 type Server struct {
 	options Options
-	// rpcServer serves HTTP/2, unless UseGRPCGo makes it nil. httpServer serves all other connections, and those that are refused.
+	// rpcServer serves HTTP/2. httpServer serves all other connections, and those that are refused.
 	rpcServer                    *rpc.Server
 	httpServer                   *http.Server
 	httpListener                 *channelListener
@@ -78,6 +74,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	options.HandshakeTimeout = cmp.Or(options.HandshakeTimeout, 20*time.Second)
 	s := &Server{
 		options:         options,
+		rpcServer:       rpc.NewServer(router, options.ServerOptions),
 		httpListener:    newChannelListener(),
 		handshakes:      newHandshakeQueue(options.ServerOptions),
 		descriptorLimit: reactor.ReadDescriptorLimit(),
@@ -87,15 +84,9 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	var streamCtx context.Context
 	streamCtx, s.endHTTPStreams = context.WithCancel(context.Background())
 	handler := guardHTTP(grpcbridge.WithStreamShutdown(streamCtx, cmp.Or(options.HTTPHandler, http.NotFoundHandler())), options.AllowedHosts)
-	if options.UseGRPCGo {
-		handler = grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, handler)
-	} else {
-		s.rpcServer = rpc.NewServer(router, options.ServerOptions)
-	}
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(options.UseGRPCGo)
 	s.httpServer = &http.Server{
 		Protocols:         protocols,
 		Handler:           limitBodyWait(s.closeAfterHandover(applyRefusal(handler)), options.HandshakeTimeout),
@@ -127,16 +118,16 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	}
 	peer := rpc.NewPeer(conn.RemoteAddr(), tlsState)
 	err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn))
-	if s.rpcServer != nil && tlsState != nil && tlsState.NegotiatedProtocol == h2.NextProtoTLS {
+	if tlsState != nil && tlsState.NegotiatedProtocol == h2.NextProtoTLS {
 		err = cmp.Or(err, errRefusedAtHandshake)
 	}
 	if err != nil {
 		return context.WithValue(ctx, refusalKey{}, err)
 	}
-	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(grpcbridge.WithPausingConn(ctx, conn), conn), &rpc.CallDescription{Peer: peer})
+	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(ctx, conn), &rpc.CallDescription{Peer: peer})
 }
 
-// GetRPCServer returns the server of the gRPC connections, or nil with UseGRPCGo.
+// GetRPCServer returns the server of the gRPC connections.
 func (s *Server) GetRPCServer() *rpc.Server { return s.rpcServer }
 
 // Serve accepts TCP or Unix connections, and closes listener when it returns.
@@ -182,9 +173,6 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 	ctx, cancel := context.WithTimeout(s.shutdownCtx, s.options.HandshakeTimeout)
 	defer cancel()
 	socket, rawSocket := pending.socket, pending.socket
-	if s.options.UseGRPCGo {
-		socket = grpcbridge.NewPausingConn(socket)
-	}
 	conn := &reactor.Conn{Conn: socket}
 	var prefix []byte
 	var isGRPCOnly, isHTTP2 bool
@@ -204,7 +192,7 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 		return err
 	case s.checkCertificate(certificate) != nil:
 		return s.httpListener.deliverConnection(socket)
-	case !isHTTP2 || s.options.UseGRPCGo || s.checkAccess(socket) != nil:
+	case !isHTTP2 || s.checkAccess(socket) != nil:
 		s.trackCertificate(certificate, rawSocket)
 		return s.httpListener.deliverConnection(socket)
 	}
@@ -233,12 +221,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginShutdown()
 	defer time.AfterFunc(httpStreamDelay, s.endHTTPStreams).Stop()
 	var waitGroup sync.WaitGroup
-	if s.rpcServer != nil {
-		stallCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go s.rpcServer.CloseStalledConnections(stallCtx, stallTimeout)
-		waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
-	}
+	stallCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.rpcServer.CloseStalledConnections(stallCtx, stallTimeout)
+	waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
 	if s.httpServer.Shutdown(ctx) != nil {
 		_ = s.httpServer.Close()
 	}

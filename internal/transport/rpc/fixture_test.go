@@ -194,23 +194,26 @@ func serveTestService(t testing.TB, service *testService, socket net.Listener, o
 		cancel()
 		_ = server.server.Shutdown(ctx)
 		testutil.RequireNoError(t, receiveValue(t, serveErrors))
-		if backend := server.server.GetRPCServer(); backend != nil {
-			testutil.WaitUntil(t, "the input budget is released", func() bool { return backend.GetBufferedInputBytes() == 0 })
-		}
+		testutil.WaitUntil(t, "the input budget is released", func() bool { return server.server.GetRPCServer().GetBufferedInputBytes() == 0 })
 	})
 	return server
 }
 
-// forEachServer runs test against both backends, with and without TLS.
+// forEachNativeServer runs test with and without TLS.
+func forEachNativeServer(t *testing.T, options listener.Options, test func(t *testing.T, server *testServer)) {
+	runWithAndWithoutTLS(t, "native", options, startTestServer, test)
+}
+
+// forEachServer also runs test against the server of grpc-go.
 func forEachServer(t *testing.T, options listener.Options, test func(t *testing.T, server *testServer)) {
+	forEachNativeServer(t, options, test)
+	runWithAndWithoutTLS(t, "grpc-go", options, startReferenceServer, test)
+}
+
+func runWithAndWithoutTLS(t *testing.T, name string, options listener.Options, startServer func(testing.TB, listener.Options) *testServer, test func(*testing.T, *testServer)) {
 	serverTLS, _ := getTestTLSConfigs()
-	for _, useGRPCGo := range []bool{false, true} {
-		for _, tlsConfig := range []*tls.Config{nil, serverTLS} {
-			t.Run(fmt.Sprintf("UseGRPCGo=%t,TLS=%t", useGRPCGo, tlsConfig != nil), func(t *testing.T) {
-				options.UseGRPCGo, options.TLSConfig = useGRPCGo, tlsConfig
-				test(t, startTestServer(t, options))
-			})
-		}
+	for _, options.TLSConfig = range []*tls.Config{nil, serverTLS} {
+		t.Run(fmt.Sprintf("%s,TLS=%t", name, options.TLSConfig != nil), func(t *testing.T) { test(t, startServer(t, options)) })
 	}
 }
 

@@ -97,13 +97,13 @@ func TestGeneratedServiceRunsOnEveryTransport(t *testing.T) {
 	service, generated := newTestService(), &generatedService{contexts: make(chan context.Context, 1)}
 	testpb.RegisterTestServiceServer(service.router, generated)
 	t.Run("local", func(t *testing.T) { checkGeneratedService(t, generated, grpcbridge.NewLocalConn(service.router)) })
-	for _, useGRPCGo := range []bool{false, true} {
-		t.Run(fmt.Sprintf("UseGRPCGo=%t", useGRPCGo), func(t *testing.T) {
-			socket, err := net.Listen("tcp", "127.0.0.1:0")
-			testutil.RequireNoError(t, err)
-			checkGeneratedService(t, generated, serveTestService(t, service, socket, listener.Options{UseGRPCGo: useGRPCGo}).dialGRPCGo(t))
-		})
-	}
+	t.Run("native", func(t *testing.T) {
+		socket := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
+		checkGeneratedService(t, generated, serveTestService(t, service, socket, listener.Options{}).dialGRPCGo(t))
+	})
+	t.Run("grpc-go", func(t *testing.T) {
+		checkGeneratedService(t, generated, serveWithGRPCGo(t, service, listener.Options{}).dialGRPCGo(t))
+	})
 }
 
 func TestLocalConnPassesCallInfo(t *testing.T) {

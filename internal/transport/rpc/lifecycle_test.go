@@ -55,7 +55,7 @@ func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
 }
 
 func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
-	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
+	forEachNativeServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		results := startCall(conn, NewMethod("/test/Hold"), nil)
 		heldCall := receiveValue(t, server.heldCalls)
@@ -80,7 +80,7 @@ func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
 }
 
 func TestShutdownTimeoutClosesConnections(t *testing.T) {
-	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
+	forEachNativeServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
 		heldCall := receiveValue(t, server.heldCalls)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
@@ -125,7 +125,7 @@ func TestHTTPSharesThePort(t *testing.T) {
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(writer, request.Proto, " ", request.TLS != nil)
 	})
-	forEachServer(t, listener.Options{HTTPHandler: handler}, func(t *testing.T, server *testServer) {
+	forEachNativeServer(t, listener.Options{HTTPHandler: handler}, func(t *testing.T, server *testServer) {
 		transport := &http.Transport{TLSClientConfig: server.clientTLS.Clone(), ForceAttemptHTTP2: true}
 		defer transport.CloseIdleConnections()
 		scheme := map[bool]string{false: "http://", true: "https://"}[server.clientTLS != nil]
@@ -172,7 +172,7 @@ func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
 }
 
 func TestSilentConnectionIsClosedAfterHandshakeTimeout(t *testing.T) {
-	forEachServer(t, listener.Options{HandshakeTimeout: 20 * time.Millisecond}, func(t *testing.T, server *testServer) {
+	forEachNativeServer(t, listener.Options{HandshakeTimeout: 20 * time.Millisecond}, func(t *testing.T, server *testServer) {
 		if _, err := dialSocket(t, server.address).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Fatalf("read returned %v, expected io.EOF", err)
 		}

@@ -28,7 +28,6 @@ const mixedBudgetBytes = 16 << 20
 // mixedClient offers both h2 and http/1.1, and has small flow-control windows.
 type mixedClient struct {
 	*testServer
-	budget    *budget.Budget
 	transport *http.Transport
 }
 
@@ -39,13 +38,16 @@ func startMixedClient(t *testing.T, service *testService, options listener.Optio
 	t.Cleanup(func() {
 		testutil.WaitUntil(t, "the output budget is released", func() bool { return options.OutputBudget.GetReservedBytes() == 0 })
 	})
-	server := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), options)
+	return newMixedClient(t, serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), options))
+}
+
+func newMixedClient(t *testing.T, server *testServer) *mixedClient {
 	transport := &http.Transport{
 		TLSClientConfig: server.clientTLS.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1,
 		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10, StrictMaxConcurrentRequests: true},
 	}
 	t.Cleanup(transport.CloseIdleConnections)
-	return &mixedClient{server, options.OutputBudget, transport}
+	return &mixedClient{server, transport}
 }
 
 func (c *mixedClient) sendRequest(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
@@ -57,48 +59,36 @@ func (c *mixedClient) sendRequest(ctx context.Context, method, path, contentType
 	return c.transport.RoundTrip(request)
 }
 
-func forEachBackend(t *testing.T, test func(t *testing.T, options listener.Options)) {
-	for _, useGRPCGo := range []bool{false, true} {
-		t.Run(fmt.Sprint("UseGRPCGo=", useGRPCGo), func(t *testing.T) {
-			t.Parallel()
-			test(t, listener.Options{UseGRPCGo: useGRPCGo})
-		})
-	}
-}
-
 func TestUnreadUnaryResponsesOfMixedConnectionStayWithinBudget(t *testing.T) {
 	t.Parallel()
 	const callCount, responseBytes, partBytes = 12, 6 << 20, 64 << 10
-	forEachBackend(t, func(t *testing.T, options listener.Options) {
-		var producedBytes atomic.Int64
-		service := newTestService()
-		service.router.HandleUnary("/test/Parts", func(_ *FlushQueue, call Call, _ []byte) {
-			go call.ReplyInParts(PartialResponse{TotalBytes: responseBytes, Timeout: testTimeout, WritePart: func(write func([]byte)) error {
-				producedBytes.Add(partBytes)
-				write(makePayload(partBytes))
-				return nil
-			}})
-		})
-		client := startMixedClient(t, service, options)
-		var responses []*http.Response
-		for range callCount {
-			response, err := client.sendRequest(newTestContext(t), http.MethodPost, "/test/Parts", GRPCContentType, bytes.NewReader(encodeMessage(nil)))
-			testutil.RequireNoError(t, err)
-			defer response.Body.Close()
-			responses = append(responses, response) //nolint:bodyclose // It is closed above.
-		}
-		if byteCount := producedBytes.Load(); byteCount > mixedBudgetBytes/2 {
-			t.Errorf("%d bytes were built for a client that reads nothing, expected at most %d", byteCount, mixedBudgetBytes/2)
-		}
-		for index, response := range responses {
-			byteCount := testutil.RequireResult(io.Copy(io.Discard, response.Body))(t)
-			isComplete := byteCount == MessageHeaderBytes+responseBytes && response.Trailer.Get("Grpc-Status") == "0"
-			isDropped := byteCount == 0 && strings.Contains(response.Trailer.Get("Grpc-Message"), "the request was applied")
-			if !isComplete && (!isDropped || !options.UseGRPCGo || index == 0) {
-				t.Errorf("response %d has %d bytes and the trailers %v", index, byteCount, response.Trailer)
-			}
-		}
+	var producedBytes atomic.Int64
+	service := newTestService()
+	service.router.HandleUnary("/test/Parts", func(_ *FlushQueue, call Call, _ []byte) {
+		go call.ReplyInParts(PartialResponse{TotalBytes: responseBytes, Timeout: testTimeout, WritePart: func(write func([]byte)) error {
+			producedBytes.Add(partBytes)
+			write(makePayload(partBytes))
+			return nil
+		}})
 	})
+	client := startMixedClient(t, service, listener.Options{})
+	var responses []*http.Response
+	for range callCount {
+		response, err := client.sendRequest(newTestContext(t), http.MethodPost, "/test/Parts", GRPCContentType, bytes.NewReader(encodeMessage(nil)))
+		testutil.RequireNoError(t, err)
+		defer response.Body.Close()
+		responses = append(responses, response) //nolint:bodyclose // It is closed above.
+	}
+	if byteCount := producedBytes.Load(); byteCount > mixedBudgetBytes/2 {
+		t.Errorf("%d bytes were built for a client that reads nothing, expected at most %d", byteCount, mixedBudgetBytes/2)
+	}
+	for index, response := range responses {
+		byteCount := testutil.RequireResult(io.Copy(io.Discard, response.Body))(t)
+		isComplete := byteCount == MessageHeaderBytes+responseBytes && response.Trailer.Get("Grpc-Status") == "0"
+		if !isComplete {
+			t.Errorf("response %d has %d bytes and the trailers %v", index, byteCount, response.Trailer)
+		}
+	}
 }
 
 // partsReceiver sends one message in parts, as fast as GetWritableBytes allows.
@@ -127,70 +117,77 @@ func (r *partsReceiver) HandleWritable(flushQueue *FlushQueue) {
 func TestStreamedMessagesOfMixedConnectionStayWithinBudget(t *testing.T) {
 	t.Parallel()
 	const streamCount, messageBytes = 12, 3 << 20
-	forEachBackend(t, func(t *testing.T, options listener.Options) {
-		service := newTestService()
-		service.router.HandleStream("/test/Parts", func(_ *FlushQueue, stream ServerStream) Receiver {
-			return &partsReceiver{floodReceiver{stream: stream, service: service}, messageBytes}
-		})
-		client := startMixedClient(t, service, options)
-		startReading, results := make(chan struct{}), make(chan error, streamCount)
-		for range streamCount {
-			go func() {
-				response, err := client.sendRequest(newTestContext(t), http.MethodPost, "/test/Parts", GRPCContentType, bytes.NewReader(encodeMessage(nil)))
-				if err == nil {
-					defer response.Body.Close()
-					<-startReading
-					if byteCount, _ := io.Copy(io.Discard, response.Body); byteCount != MessageHeaderBytes+messageBytes {
-						err = fmt.Errorf("a stream ended after %d bytes with the trailers %v", byteCount, response.Trailer)
-					}
-				}
-				results <- err
-			}()
-		}
-		testutil.WaitUntil(t, "the server has started to send", func() bool { return service.floodedBytes.Load() > 0 })
-		// A longer wait could only reveal more.
-		time.Sleep(300 * time.Millisecond)
-		if byteCount := service.floodedBytes.Load(); byteCount > mixedBudgetBytes/2 {
-			t.Errorf("%d bytes were built for a client that reads nothing, expected at most %d", byteCount, mixedBudgetBytes/2)
-		}
-		close(startReading)
-		for range streamCount {
-			testutil.RequireNoError(t, receiveValue(t, results))
-		}
+	service := newTestService()
+	service.router.HandleStream("/test/Parts", func(_ *FlushQueue, stream ServerStream) Receiver {
+		return &partsReceiver{floodReceiver{stream: stream, service: service}, messageBytes}
 	})
+	client := startMixedClient(t, service, listener.Options{})
+	startReading, results := make(chan struct{}), make(chan error, streamCount)
+	for range streamCount {
+		go func() {
+			response, err := client.sendRequest(newTestContext(t), http.MethodPost, "/test/Parts", GRPCContentType, bytes.NewReader(encodeMessage(nil)))
+			if err == nil {
+				defer response.Body.Close()
+				<-startReading
+				if byteCount, _ := io.Copy(io.Discard, response.Body); byteCount != MessageHeaderBytes+messageBytes {
+					err = fmt.Errorf("a stream ended after %d bytes with the trailers %v", byteCount, response.Trailer)
+				}
+			}
+			results <- err
+		}()
+	}
+	testutil.WaitUntil(t, "the server has started to send", func() bool { return service.floodedBytes.Load() > 0 })
+	// A longer wait could only reveal more.
+	time.Sleep(300 * time.Millisecond)
+	if byteCount := service.floodedBytes.Load(); byteCount > mixedBudgetBytes/2 {
+		t.Errorf("%d bytes were built for a client that reads nothing, expected at most %d", byteCount, mixedBudgetBytes/2)
+	}
+	close(startReading)
+	for range streamCount {
+		testutil.RequireNoError(t, receiveValue(t, results))
+	}
 }
 
 func TestIncompleteRequestsOfMixedConnectionAreRefused(t *testing.T) {
 	t.Parallel()
 	const callCount, requestBytes = 20, 1 << 20
-	forEachBackend(t, func(t *testing.T, options listener.Options) {
-		client := startMixedClient(t, newTestService(), options)
-		ctx, cancel := context.WithCancel(newTestContext(t))
-		defer cancel()
-		statuses := make(chan string, callCount)
-		for range callCount {
-			reader, writer := io.Pipe()
-			defer writer.Close()
-			go func() {
-				prefix := binary.BigEndian.AppendUint32([]byte{0}, requestBytes)
-				if response, err := client.sendRequest(ctx, http.MethodPost, "/test/Echo", GRPCContentType, io.MultiReader(bytes.NewReader(prefix), reader)); err == nil {
-					_, _ = io.Copy(io.Discard, response.Body)
-					statuses <- response.Header.Get("Grpc-Status") + response.Trailer.Get("Grpc-Status")
-					response.Body.Close()
-				}
-			}()
-		}
-		for range callCount - mixedBudgetBytes/2/requestBytes {
-			if status, expected := receiveValue(t, statuses), fmt.Sprint(int(codes.ResourceExhausted)); status != expected {
-				t.Fatalf("grpc-status is %q, expected %s", status, expected)
+	client := startMixedClient(t, newTestService(), listener.Options{})
+	ctx, cancel := context.WithCancel(newTestContext(t))
+	defer cancel()
+	statuses := make(chan string, callCount)
+	for range callCount {
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		go func() {
+			prefix := binary.BigEndian.AppendUint32([]byte{0}, requestBytes)
+			if response, err := client.sendRequest(ctx, http.MethodPost, "/test/Echo", GRPCContentType, io.MultiReader(bytes.NewReader(prefix), reader)); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body)
+				statuses <- response.Header.Get("Grpc-Status") + response.Trailer.Get("Grpc-Status")
+				response.Body.Close()
 			}
+		}()
+	}
+	for range callCount - mixedBudgetBytes/2/requestBytes {
+		if status, expected := receiveValue(t, statuses), fmt.Sprint(int(codes.ResourceExhausted)); status != expected {
+			t.Fatalf("grpc-status is %q, expected %s", status, expected)
 		}
+	}
+}
+
+func forEachHTTPServer(t *testing.T, test func(t *testing.T, startClient func(http.Handler) *mixedClient)) {
+	t.Run("native", func(t *testing.T) {
+		test(t, func(handler http.Handler) *mixedClient {
+			return startMixedClient(t, newTestService(), listener.Options{HTTPHandler: handler})
+		})
+	})
+	t.Run("net-http", func(t *testing.T) {
+		test(t, func(handler http.Handler) *mixedClient { return newMixedClient(t, serveWithNetHTTP(t, handler)) })
 	})
 }
 
 func TestPlainRequestsAgreeWithNetHTTP(t *testing.T) {
 	t.Parallel()
-	forEachBackend(t, func(t *testing.T, options listener.Options) {
+	forEachHTTPServer(t, func(t *testing.T, startClient func(http.Handler) *mixedClient) {
 		mux, handlerErrors := http.NewServeMux(), make(chan error, 1)
 		mux.HandleFunc("/echo", func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Transfer-Encoding", "chunked")
@@ -219,8 +216,7 @@ func TestPlainRequestsAgreeWithNetHTTP(t *testing.T) {
 			_, err := writer.Write(makePayload(3 << 20))
 			handlerErrors <- err
 		})
-		options.HTTPHandler = mux
-		client := startMixedClient(t, newTestService(), options)
+		client := startClient(mux)
 		send := func(method, path string, body io.Reader) *http.Response {
 			response, err := client.sendRequest(newTestContext(t), method, path, "application/json", body)
 			testutil.RequireNoError(t, err)

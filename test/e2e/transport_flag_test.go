@@ -13,8 +13,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueGRPCGoTransportExecutesWriteCanceledDuringPause(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWriteCanceledDuringPauseIsNotExecutedWithTransportFlag(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s", "--transport", "grpc-go"}})
 	follower := c.ListReplicasExcept(c.WaitForLeader())[0]

@@ -18,12 +18,12 @@ import (
 )
 
 // It counts the goroutines of the process, and so is not parallel.
-func TestGRPCGoServerBoundsCallsWhoseStatusIsUnread(t *testing.T) {
+func TestServerBoundsCallsWhoseStatusIsUnread(t *testing.T) {
 	const callCount, maxGoroutineCount = 10_000, 6_000
 	for path, expected := range map[string]codes.Code{"/test/Missing": codes.Unimplemented, "/test/Fail": codes.NotFound} {
 		// A Unix socket buffers only a few hundred statuses.
 		socket := testutil.RequireResult(net.Listen("unix", filepath.Join(testutil.MakeMemoryDirectory(t), "socket")))(t)
-		server := serveTestService(t, newTestService(), socket, listener.Options{UseGRPCGo: true})
+		server := serveTestService(t, newTestService(), socket, listener.Options{})
 		peer := newRawPeer(t, dialNetwork(t, "unix", server.address))
 		testutil.RequireNoError(t, peer.socket.SetDeadline(time.Now().Add(2*time.Minute)))
 		go func() {
@@ -52,13 +52,12 @@ func measureLiveBytes() int {
 	return int(statistics.HeapAlloc + statistics.StackInuse)
 }
 
-func TestKnownIssueGRPCGoStreamsOfManyConnectionsExceedBudget(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestStreamsOfManyConnectionsStayWithinBudget(t *testing.T) {
 	const connectionCount, streamCount, budgetBytes, connectionBytes = 100, 64, 8 << 20, 256 << 10
 	service, outputBudget := newTestService(), budget.New(budgetBytes)
 	service.router.SetOutputBudget(outputBudget)
 	socket := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
-	server := serveTestService(t, service, socket, listener.Options{UseGRPCGo: true, ServerOptions: ServerOptions{OutputBudget: outputBudget}})
+	server := serveTestService(t, service, socket, listener.Options{ServerOptions: ServerOptions{OutputBudget: outputBudget}})
 	initialBytes := measureLiveBytes()
 	for range connectionCount {
 		peer := server.dialRaw(t)
@@ -72,10 +71,9 @@ func TestKnownIssueGRPCGoStreamsOfManyConnectionsExceedBudget(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGRPCGoServerAcceptsPingFlood(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestPingFloodEndsConnection(t *testing.T) {
 	const pingCount = 1000
-	peer := startTestServer(t, listener.Options{UseGRPCGo: true, ServerOptions: ServerOptions{MaxControlFramesPerSecond: 20}}).dialRaw(t)
+	peer := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxControlFramesPerSecond: 20}}).dialRaw(t)
 	peer.writeFrames(bytes.Repeat(encodeFrame(h2.FramePing, 0, 0, make([]byte, 8)), pingCount))
 	for answerCount := 0; answerCount < pingCount; {
 		switch readFrameOfType[h2.Frame](peer).(type) {
