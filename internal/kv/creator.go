@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 )
 
-// CreatorID identifies the Lock or Campaign call that created a contender, until the key is written again. 0 is none.
+// CreatorID identifies the Lock or Campaign call that created one version of a contender. 0 is none.
 // It needs cluster version 4, and is part of the store's records and of the protocol:
 //
 //	the low bits of the ID of the member that serves the call (30 bits) | a random number (32 bits)
@@ -17,6 +17,9 @@ type CreatorID uint64
 // MaxCreatorID has all bits of a CreatorID set.
 const MaxCreatorID CreatorID = 1<<62 - 1
 
+// ReceiptOnlyCreatorID marks a version that a proxy of an earlier release has written. Such a proxy has a receipt, but no secret.
+const ReceiptOnlyCreatorID CreatorID = 1
+
 const callNumberBits = 32
 
 // NewCreatorID returns the ID of a call on memberID. callNumber must not be 0.
@@ -24,11 +27,11 @@ func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 	return CreatorID(memberID<<callNumberBits|uint64(callNumber)) & MaxCreatorID
 }
 
-// DeriveCreatorID returns the ID of a call that can prove, by revealing secret, that it created key.
+// DeriveCreatorID returns the ID of a call that can prove, by revealing secret, that it wrote key.
 func DeriveCreatorID(key, secret []byte) CreatorID {
 	signer := hmac.New(sha256.New, secret)
 	signer.Write(key)
-	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, 1)
+	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, ReceiptOnlyCreatorID+1)
 }
 
 // IsServedBy reports whether the call runs on memberID. It also holds for one in 2^30 results of DeriveCreatorID.

@@ -15,7 +15,7 @@ type KeyValue struct {
 	Lease   int64
 	// ContenderStatus is set by the store. Only the reads of locks send it to clients.
 	ContenderStatus ContenderStatus
-	// CreatorID is 0 unless Version is 1. Only wire.SelectContenderKeys sends it to clients.
+	// CreatorID is that of the put of this version. See wire.CreatorIDField.
 	CreatorID CreatorID
 }
 

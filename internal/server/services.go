@@ -45,7 +45,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
-	s.locks.SetMemberID(uint64(s.replica.GetStatus().MemberID))
+	s.locks.SetMemberID(uint64(s.replica.GetStatus().MemberID), func() uint32 { return uint32(s.replica.GetMachine().GetVersion()) })
 	s.locks.RefuseUnderOverload(router)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)

@@ -3,7 +3,6 @@ package wire
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
 )
@@ -31,6 +30,10 @@ type RangeRequest struct {
 	SortTarget                              pb.RangeRequest_SortTarget
 	IsSerializable, IsKeysOnly, IsCountOnly bool
 	Selection                               KeySelection
+	// RequiresWritePermission is the value of RequireWritePermissionField.
+	RequiresWritePermission bool
+	// CreatorID is the value of CreatorIDField.
+	CreatorID kv.CreatorID
 }
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
@@ -74,6 +77,10 @@ func (r *RangeRequest) mergeFields(message []byte) error {
 			r.MaxCreateRevision = int64(reader.Varint)
 		case KeySelectionField<<3 | VarintType:
 			r.Selection = KeySelection(reader.Varint)
+		case RequireWritePermissionField<<3 | VarintType:
+			r.RequiresWritePermission = reader.Varint != 0
+		case CreatorIDField<<3 | VarintType:
+			r.CreatorID = kv.CreatorID(reader.Varint)
 		}
 	}
 	return reader.GetError()
@@ -86,10 +93,10 @@ func (r *RangeRequest) Append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(AppendBool(buffer, 7, r.IsSerializable), 8, r.IsKeysOnly), 9, r.IsCountOnly)
 	buffer = AppendInt(AppendInt(buffer, 10, r.MinModRevision), 11, r.MaxModRevision)
 	buffer = AppendInt(AppendInt(buffer, 12, r.MinCreateRevision), 13, r.MaxCreateRevision)
-	if r.Selection != SelectAllKeys {
-		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, KeySelectionField, protowire.VarintType), uint64(r.Selection))
+	if r.RequiresWritePermission {
+		buffer = AppendExtension(buffer, RequireWritePermissionField, 1)
 	}
-	return buffer
+	return AppendExtension(AppendExtension(buffer, KeySelectionField, uint64(r.Selection)), CreatorIDField, uint64(r.CreatorID))
 }
 
 func (r *RangeRequest) validateFields() error {

@@ -21,7 +21,7 @@ const (
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
 	// WithdrawKeyMethod takes a KeyValue with a key, the revision of a put, and as the value that put's receipt or the secret of its kv.CreatorID.
-	// It needs no credentials, and deletes the key unless it has been written since. The revision 0 stands for the current one.
+	// It needs no credentials, and deletes the key unless it has been written since. The revision 0 stands for its create revision.
 	WithdrawKeyMethod = "/quorate.v1.Locks/Withdraw"
 )
 
@@ -73,8 +73,13 @@ func DecodeContenderStatus(fields []byte) kv.ContenderStatus {
 	return kv.ContenderStatus(findVarint(fields, ContenderStatusField))
 }
 
-// CreatorIDField extends the PutRequest that creates a contender, and a KeyValue that SelectContenderKeys returns, with a kv.CreatorID.
+// CreatorIDField extends the PutRequest of a contender with a kv.CreatorID. A range with a KeySelection returns it in a KeyValue
+// only if the RangeRequest has the same ID in this field, so that a reader cannot search offline for the secret of an ID.
 const CreatorIDField = 20840
+
+// RequireWritePermissionField is a bool in a RangeRequest, which then also needs the permission to write its range.
+// A transaction, an earlier release and other servers ignore it.
+const RequireWritePermissionField = 20841
 
 // DecodeCreatorID returns the CreatorIDField among the fields of a KeyValue.
 func DecodeCreatorID(fields []byte) kv.CreatorID {

@@ -149,10 +149,36 @@ func (c *expiringConn) Invoke(ctx context.Context, method string, request, respo
 
 func TestMemberRemovalDeletesKeysOfWaitingCalls(t *testing.T) { requireRemovalDeletesWaiter(t, false) }
 
-// Another call of the lease may still wait on a key that was written twice, so the removal leaves it.
-func TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall(t *testing.T) {
-	testutil.ExpectFailure(t)
-	requireRemovalDeletesWaiter(t, true)
+func TestMemberRemovalDeletesKeyOfRepeatedCall(t *testing.T) { requireRemovalDeletesWaiter(t, true) }
+
+func TestMemberRemovalKeepsKeysOfCallsOnOtherReplica(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	client, removed := leader.NewClient(), c.ListReplicasExcept(leader)[0]
+	holder, removedClient := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), removed.NewClient()
+	// The two calls of a lease write their key in turns, so the removed replica owns about half of the keys.
+	var waiters []<-chan lockResult
+	for range 8 {
+		leaseID := grantLease(t, client)
+		waiters = append(waiters, startWaiter(t, t.Context(), client, "job", leaseID))
+		startWaiter(t, t.Context(), removedClient, "job", leaseID)
+		waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2+int64(len(waiters)%2))
+	}
+	removeReplica(t, c, leader, removed)
+	for _, waiter := range waiters {
+		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+		holder = requireGrant(t, waiter)
+	}
+}
+
+func removeReplica(t *testing.T, c *cluster.Cluster, leader, removed *cluster.Replica) {
+	t.Helper()
+	cluster.WaitUntil(t, "the member is removed", func() error {
+		_, err := cluster.RunQuorate(append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(leader.ClientAddress)...)...)
+		return err
+	})
+	removed.WaitForExit()
 }
 
 // A removed replica cannot commit the withdrawals of its waiting calls.
@@ -170,11 +196,7 @@ func requireRemovalDeletesWaiter(t *testing.T, isRepeatedCall bool) {
 	}
 	waiter := startWaiter(t, t.Context(), removed.NewClient(), "job", leaseID)
 	waitForKeyVersion(t, client, key, keyVersion)
-	cluster.WaitUntil(t, "the member is removed", func() error {
-		_, err := cluster.RunQuorate(append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(leader.ClientAddress)...)...)
-		return err
-	})
+	removeReplica(t, c, leader, removed)
 	<-waiter
-	removed.WaitForExit()
 	requireKeyCount(t, t.Context(), client, "job/", 1)
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -67,19 +68,60 @@ func TestProxyWithdrawsWaiterWithoutValidReceipt(t *testing.T) {
 	cluster.WaitForKeyCount(t, logInUser(t, c, "root"), "jobs/a/", 1)
 }
 
-// A check of the write permission is a write, which would add a commit to every hand-over.
-func TestKnownIssueWaiterWithoutWritePermissionIsGranted(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestProxyWithdrawsRepeatedCallAfterTokenRevocation(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	enableAuth(t, c.NewClient())
-	root, worker := logInUser(t, c, "root"), logInUser(t, c, "worker")
-	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
-	waiter := startWaiter(t, t.Context(), worker, "jobs/a", grantLease(t, worker))
-	testutil.RequireResult(root.RoleGrantPermission(t.Context(), "worker", "jobs/", "jobs0", clientv3.PermissionType(clientv3.PermRead)))(t)
-	testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
-	if err := (<-waiter).err; status.Code(err) != codes.PermissionDenied {
-		t.Errorf("error after the write permission was revoked is %v, expected PermissionDenied", err)
+	root, host := logInUser(t, c, "root"), c.StartProxy()
+	testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
+	client, leaseID := host.NewClient(), grantLease(t, root)
+	ctx, key := logInWithToken(t, client, "worker"), fmt.Sprintf("jobs/a/%x", leaseID)
+	testutil.RequireResult(root.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+	waiter := make(chan error, 1)
+	go func() {
+		_, err := callLock(ctx, client, "jobs/a", leaseID)
+		waiter <- err
+	}()
+	waitForKeyVersion(t, root, key, 2)
+	host.Pause()
+	for range 2 {
+		testutil.RequireResult(c.RunQuorate("revoke", "tokens", "--user", "root:root"))(t)
+	}
+	host.Resume()
+	if <-waiter == nil {
+		t.Fatal("the waiter with a revoked token was granted the lock")
+	}
+	cluster.WaitForKeyCount(t, logInUser(t, c, "root"), "jobs/a/", 1)
+}
+
+func TestWaiterWithoutWritePermissionIsNotGranted(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	enableAuth(t, c.NewClient())
+	root := logInUser(t, c, "root")
+	for _, address := range []string{c.Replicas[0].ClientAddress, c.StartProxyTo([]string{c.StartProxy().ClientAddress}).ClientAddress} {
+		worker := logInUser(t, c, "worker", address)
+		for _, isCampaign := range []bool{false, true} {
+			testutil.RequireResult(root.RoleGrantPermission(ctx, "worker", "jobs/", "jobs0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
+			holder, leaseID := testutil.RequireResult(callLock(ctx, root, "jobs/a", grantLease(t, root)))(t), grantLease(t, worker)
+			results := make(chan error, 1)
+			go func() {
+				var err error
+				if isCampaign {
+					_, err = v3electionpb.NewElectionClient(worker.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("jobs/a"), Lease: leaseID})
+				} else {
+					_, err = callLock(ctx, worker, "jobs/a", leaseID)
+				}
+				results <- err
+			}()
+			cluster.WaitForKeyCount(t, root, "jobs/a/", 2)
+			testutil.RequireResult(root.RoleGrantPermission(ctx, "worker", "jobs/", "jobs0", clientv3.PermissionType(clientv3.PermRead)))(t)
+			testutil.RequireResult(callUnlock(ctx, root, holder.Key))(t)
+			if err := <-results; status.Code(err) != codes.PermissionDenied {
+				t.Fatalf("error at %s with isCampaign %v is %v, expected PermissionDenied", address, isCampaign, err)
+			}
+			cluster.WaitForKeyCount(t, root, "jobs/a/", 0)
+		}
 	}
 }
 
@@ -116,6 +158,28 @@ func TestReceiptDeletesOnlyItsOwnWrite(t *testing.T) {
 			t.Fatalf("%s: error is %v, expected %v", step.name, err, step.expectedCode)
 		}
 		cluster.WaitForKeyCount(t, worker, "jobs/", step.expectedKeyCount)
+	}
+}
+
+// The receipt is what a leaked signing key can forge.
+func TestReceiptOfFormerSigningKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	anonymous := c.NewClient()
+	enableAuth(t, anonymous)
+	worker := logInUser(t, c, "worker")
+	leaseID := grantLease(t, worker)
+	request := &pb.PutRequest{Key: fmt.Appendf(nil, "jobs/a/%x", leaseID), Lease: leaseID}
+	request.ProtoReflect().SetUnknown(wire.AppendExtension(wire.AppendExtension(nil, wire.ReceiptField, 1), wire.CreatorIDField, 2))
+	response := testutil.RequireResult(pb.NewKVClient(worker.ActiveConnection()).Put(t.Context(), request))(t)
+	reader := wire.NewReader(response.ProtoReflect().GetUnknown())
+	if !reader.Next() {
+		t.Fatal("the put returned no receipt")
+	}
+	testutil.RequireResult(c.RunQuorate("revoke", "tokens", "--user", "root:root"))(t)
+	version := &mvccpb.KeyValue{Key: request.Key, ModRevision: response.Header.Revision, Value: reader.Bytes}
+	if err := anonymous.ActiveConnection().Invoke(t.Context(), wire.WithdrawKeyMethod, version, &emptypb.Empty{}); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("error of the withdrawal is %v, expected PermissionDenied", err)
 	}
 }
 

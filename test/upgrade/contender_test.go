@@ -1,11 +1,18 @@
 package upgrade
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
@@ -51,4 +58,69 @@ func checkResumedLeader(t *testing.T, previous release) {
 	}
 	testutil.RequireResult(client.Compact(ctx, data.Header.Revision))(t)
 	requireLeader("after finalize and a compaction")
+}
+
+// startLockCall calls Lock on "job" with a new lease, and returns the channel of its error.
+func startLockCall(t *testing.T, ctx context.Context, client *clientv3.Client) <-chan error {
+	leaseID, results := testutil.RequireResult(client.Grant(context.WithoutCancel(ctx), 3600))(t).ID, make(chan error, 1)
+	go func() {
+		_, err := v3lockpb.NewLockClient(client.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(leaseID)})
+		results <- err
+	}()
+	return results
+}
+
+// A member's removal deletes a key that has a predecessor, so no such key may be granted.
+func TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore(t *testing.T) {
+	t.Parallel()
+	c, ctx := releases[2].startCluster(t, cluster.Options{ReplicaCount: 1}), t.Context()
+	upgradeReplicas(c.Replicas...)
+	client := c.NewClient()
+	lateLeaseID := testutil.RequireResult(client.Grant(ctx, 3600))(t).ID
+	lateKey := fmt.Sprintf("job/%x", lateLeaseID)
+	testutil.RequireResult(client.Put(ctx, lateKey, ""))(t)
+	testutil.RequireNoError(t, <-startLockCall(t, ctx, client))
+	startLockCall(t, ctx, client)
+	cluster.WaitForKeyCount(t, client, "job/", 3)
+	earlierKeys := testutil.RequireResult(client.Get(ctx, "job/", clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))(t).Kvs
+	testutil.RequireResult(client.Put(ctx, lateKey, "", clientv3.WithLease(lateLeaseID)))(t)
+	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
+	waitForVersion(t, c, fsm.NewestVersion)
+
+	results := startLockCall(t, ctx, client)
+	cluster.WaitForKeyCount(t, client, "job/", 4)
+	for _, earlier := range earlierKeys[1:] {
+		testutil.RequireResult(client.Delete(ctx, string(earlier.Key)))(t)
+	}
+	select {
+	case err := <-results:
+		t.Fatalf("Lock returned %v while %s preceded it", err, lateKey)
+	case <-time.After(time.Second):
+	}
+	testutil.RequireResult(client.Delete(ctx, lateKey))(t)
+	testutil.RequireNoError(t, <-results)
+}
+
+func TestProxyOfVersion3WithdrawsWaiterAfterTokenRevocation(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	c.ProxyCommandPrefix = releases[2].getCommandPrefix(t)
+	client, proxyClient, ctx := c.NewClient(), c.StartProxy().NewClient(), testutil.NewContext(t)
+	testutil.RequireNoError(t, <-startLockCall(t, ctx, client))
+	testutil.RequireResult(client.UserAdd(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.AuthEnable(ctx))(t)
+	config := c.BuildClientConfig()
+	config.Username, config.Password = "root", "root"
+	root := testutil.RequireResult(clientv3.New(config))(t)
+	defer root.Close()
+
+	token := testutil.RequireResult(client.Authenticate(ctx, "root", "root"))(t).Token
+	results := startLockCall(t, metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token), proxyClient)
+	cluster.WaitForKeyCount(t, root, "job/", 2)
+	testutil.RequireResult(c.RunQuorate("revoke", "tokens", "--user", "root:root"))(t)
+	if err := <-results; status.Code(err) != codes.Unauthenticated {
+		t.Errorf("error after the revocation is %v, expected Unauthenticated", err)
+	}
+	cluster.WaitForKeyCount(t, root, "job/", 1)
 }

@@ -74,14 +74,14 @@ func (b *Backend) IssueRootToken() string {
 }
 
 // VerifyReceipt returns etcd's error unless receipt proves a put of key at revision, and otherwise that revision.
-// A revision of 0 stands for that of the current version. See wire.ReceiptField.
+// A revision of 0 stands for the create revision, because a rewritten key may hold the lock for another call. See wire.ReceiptField.
 func (b *Backend) VerifyReceipt(ctx context.Context, receipt, key []byte, revision int64) (int64, error) {
 	if err := b.waitForBarrier(ctx); err != nil {
 		return 0, err
 	}
 	if revision == 0 {
 		latest, _, _ := b.machine.GetStore().GetLatest(key)
-		revision = latest.ModRevision
+		revision = latest.CreateRevision
 	}
 	if !b.machine.VerifyReceipt(receipt, key, revision) {
 		return 0, rpctypes.ErrGRPCPermissionDenied

@@ -51,7 +51,7 @@ type contender struct {
 	key, value []byte
 	leaseID    int64
 	failCall   context.CancelCauseFunc
-	// creatorID tells this call's creation of key from that of another call with the lease.
+	// creatorID tells this call's writes of key from those of another call with the lease.
 	creatorID kv.CreatorID
 	// creatorSecret is the secret of kv.DeriveCreatorID in a proxy, and nil in a replica.
 	creatorSecret []byte
@@ -189,6 +189,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, revision int64) error {
 	request := c.name.NewContenderRequest(wire.SelectContenderKeys)
 	request.Revision, request.MinCreateRevision, request.MaxCreateRevision = revision, createRevision, createRevision
+	addExtension(request, wire.CreatorIDField, uint64(c.creatorID))
 	response, err := s.kv.Range(ctx, request)
 	switch {
 	case layout.IsCompacted(err):
@@ -200,7 +201,7 @@ func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, re
 	if index < 0 {
 		return newForeignKeyError(c.key)
 	}
-	if c.createRevision = createRevision; wire.DecodeCreatorID(response.Kvs[index].ProtoReflect().GetUnknown()) == c.creatorID {
+	if c.createRevision = createRevision; response.Kvs[index].Version == 1 && wire.DecodeCreatorID(response.Kvs[index].ProtoReflect().GetUnknown()) == c.creatorID {
 		c.header = copyHeader(response.Header, createRevision)
 	}
 	return nil
@@ -262,9 +263,10 @@ func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
 	return s.confirmKey(ctx, c)
 }
 
-// confirmKey checks that the key exists and that the caller may still read it.
+// confirmKey checks that the key exists and that the caller may still read and write it.
 func (s *Service) confirmKey(ctx context.Context, c *contender) error {
 	request := &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}
+	addExtension(request, wire.RequireWritePermissionField, 1)
 	response, err := s.kv.Range(ctx, request)
 	// A refusal must not cost a waiter its position.
 	for outcome.IsOverload(err) && clock.SleepUnlessDone(ctx, retryInterval) {

@@ -3,7 +3,16 @@ package lock
 import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/wire"
 )
+
+// addExtension adds a varint field that etcd's type of message lacks.
+func addExtension(message proto.Message, fieldNumber protowire.Number, value uint64) {
+	message.ProtoReflect().SetUnknown(wire.AppendExtension(message.ProtoReflect().GetUnknown(), fieldNumber, value))
+}
 
 func compareModRevision(key []byte, modRevision int64) []*etcdserverpb.Compare {
 	return []*etcdserverpb.Compare{{

@@ -49,8 +49,9 @@ type Service struct {
 	watch             etcdserverpb.WatchClient
 	outputBudget      *budget.Budget
 	issueCleanupToken func() string
-	// memberID is 0 in a proxy.
-	memberID uint64
+	// memberID and the result of getClusterVersion are 0 in a proxy.
+	memberID          uint64
+	getClusterVersion func() uint32
 
 	// shutdownCtx ends when Shutdown is called, and stoppedCtx when it returns.
 	shutdownCtx, stoppedCtx       context.Context
@@ -73,6 +74,7 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 	s := &Service{
 		conn: limited, kv: etcdserverpb.NewKVClient(limited), watch: etcdserverpb.NewWatchClient(limited),
 		outputBudget: outputBudget, issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
+		getClusterVersion: func() uint32 { return 0 },
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	s.stoppedCtx, s.finishShutdown = context.WithCancel(context.Background())
@@ -82,7 +84,9 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 }
 
 // SetMemberID lets the cluster delete the keys of waiting calls when it removes this replica. It must precede the first call.
-func (s *Service) SetMemberID(memberID uint64) { s.memberID = memberID }
+func (s *Service) SetMemberID(memberID uint64, getClusterVersion func() uint32) {
+	s.memberID, s.getClusterVersion = memberID, getClusterVersion
+}
 
 // RefuseUnderOverload lets router refuse the calls that add work before they cost a goroutine.
 func (s *Service) RefuseUnderOverload(router *rpc.Router) {

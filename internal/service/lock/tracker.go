@@ -17,6 +17,8 @@ import (
 // so a hand-over costs one watch event and wakes one goroutine however many wait.
 type tracker struct {
 	cancel context.CancelFunc
+	// clusterVersion is that at the tracker's start.
+	clusterVersion uint32
 	// referenceCount is guarded by Service.mutex.
 	referenceCount int
 	// done is closed after err is set, when the tracker has stopped.
@@ -99,12 +101,14 @@ func (s *Service) hasTracker(name layout.Name) bool {
 func (s *Service) retainTracker(ctx context.Context, name layout.Name) (t *tracker, isCreator bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if t = s.trackers[name]; t != nil {
+	// A tracker from before cluster version 4 may lack a contender that a member's removal takes for this call's predecessor.
+	clusterVersion := s.getClusterVersion()
+	if t = s.trackers[name]; t != nil && t.clusterVersion == clusterVersion {
 		t.referenceCount++
 		return t, false
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	t = &tracker{cancel: cancel, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*waiter{}}
+	t = &tracker{cancel: cancel, clusterVersion: clusterVersion, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*waiter{}}
 	s.trackers[name] = t
 	go func() {
 		t.err = s.followQueue(ctx, name, wire.SelectContenderKeys, t)

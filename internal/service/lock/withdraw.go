@@ -135,11 +135,10 @@ func (s *Service) RegisterWithdraw(router *rpc.Router, verifyReceipt func(ctx co
 // newContenderPut asks for a receipt if this process cannot issue a cleanup token.
 func (s *Service) newContenderPut(c *contender) *etcdserverpb.RequestOp {
 	put := newPutOperation(c.key, c.value, c.leaseID)
-	extensions := wire.AppendExtension(nil, wire.CreatorIDField, uint64(c.creatorID))
+	addExtension(put.GetRequestPut(), wire.CreatorIDField, uint64(c.creatorID))
 	if s.issueCleanupToken == nil {
-		extensions = wire.AppendExtension(extensions, wire.ReceiptField, 1)
+		addExtension(put.GetRequestPut(), wire.ReceiptField, 1)
 	}
-	put.GetRequestPut().ProtoReflect().SetUnknown(extensions)
 	return put
 }
 

@@ -126,19 +126,26 @@ func TestCompactionBetweenPassesKeepsMovedContenderInResponse(t *testing.T) {
 	}
 }
 
-// A call that followed the queue by its events has ignored the older key, and may have been granted the lock.
-func TestMemberRemovalKeepsKeyBehindLateContender(t *testing.T) {
-	const removedID = 0xa1
-	for _, leaseIDs := range [][]int64{{1, 2}, {0, 1}} {
-		m := newVersion3Machine(t)
-		m.putWithLeases("n/1", leaseIDs...)
-		m.Apply(BuildVersionCommand(Version4), nil)
-		m.createContender(3, removedID)
-		m.createContender(4, removedID)
-		for _, replica := range []*testMachine{m.restoreCopy(), m} {
-			replica.WithdrawWaiters(removedID)
-			replica.requireContenders("n/1", "n/3")
+func TestMemberRemovalDeletesRewrittenKeyUnlessAdopted(t *testing.T) {
+	const removedID, otherID = 0xa1, 0xa2
+	m := newNewestMachine(t)
+	for leaseID := int64(1); leaseID <= 4; leaseID++ {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
+		m.createContender(leaseID, otherID)
+		m.createContender(leaseID, removedID)
+	}
+	m.WithdrawWaiters(removedID)
+	expectedDeadline := m.GetLogTime() + sharedKeyWithdrawalDelay
+	for _, replica := range []*testMachine{m.restoreCopy(), m} {
+		if deadline, _ := replica.GetExpiryDeadline(); deadline != expectedDeadline {
+			t.Errorf("the next deadline is %v, expected %v", deadline, expectedDeadline)
 		}
+		replica.setLogTime(expectedDeadline - 1)
+		replica.requireContenders("n/1", "n/2", "n/3", "n/4")
+		replica.createContender(3, otherID)
+		replica.applyRequest(&pb.LeaseRevokeRequest{ID: 4})
+		replica.setLogTime(expectedDeadline)
+		replica.requireContenders("n/1", "n/3")
 	}
 }
 
@@ -180,9 +187,7 @@ func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
 	m.requireContenders("n/1", "n/3")
 }
 
-// The predecessor cannot be told from the second one of TestMemberRemovalKeepsKeyBehindLateContender.
-func TestKnownIssueRemovalLeavesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {
 	m := newVersion3Machine(t)
 	m.putWithLeases("n/1", 1, 1)
 	m.Apply(BuildVersionCommand(Version4), nil)

@@ -2,7 +2,6 @@ package fsm
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"quorate/internal/kv"
@@ -67,49 +66,11 @@ func (e *executor) shouldReportAsContender(keyValue *kv.KeyValue) (isMoved bool)
 	return isMoved
 }
 
-// isContenderSinceCreation excludes a key that became a contender by a later put, which a waiting call may have ignored.
-func (m *Machine) isContenderSinceCreation(keyValue *kv.KeyValue) bool {
-	return (keyValue.Version == 1 || keyValue.CreateRevision > m.version4Revision) && keyValue.IsContender(kv.GetQueuePrefix(keyValue.Key))
-}
-
 // retainContenders writes each key again with its value and lease, because the status is part of an immutable record.
 func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 	transaction := m.store.Begin()
 	for _, contender := range contenders {
 		transaction.PutRetainedContender(contender)
-	}
-	transaction.Commit()
-}
-
-// WithdrawWaiters deletes the keys that calls on memberID have created and still wait on, because a removed member can commit nothing.
-// Such a key has had a predecessor since its creation, so it was never granted, and any other call of its lease would have cleared its kv.CreatorID.
-// Every replica must call it for the entry that removes the member.
-func (m *Machine) WithdrawWaiters(memberID uint64) {
-	if m.GetVersion() < Version4 {
-		return
-	}
-	m.leaseMutex.Lock()
-	defer m.leaseMutex.Unlock()
-	created := m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool { return keyValue.CreatorID.IsServedBy(memberID) })
-	if len(created) == 0 {
-		return
-	}
-	oldestRevisions := map[string]int64{}
-	for _, keyValue := range created {
-		oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))] = math.MaxInt64
-	}
-	m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool {
-		if prefix := kv.GetQueuePrefix(keyValue.Key); keyValue.CreateRevision < oldestRevisions[string(prefix)] && m.isContenderSinceCreation(keyValue) {
-			oldestRevisions[string(prefix)] = keyValue.CreateRevision
-		}
-		return false
-	})
-	transaction := m.store.Begin()
-	for _, keyValue := range created {
-		if keyValue.CreateRevision > oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))] {
-			m.releaseQuota(transaction, keyValue.Key, nil)
-			transaction.DeleteRange(keyValue.Key, nil, m.detachKey)
-		}
 	}
 	transaction.Commit()
 }

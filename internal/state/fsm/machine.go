@@ -87,7 +87,9 @@ type Machine struct {
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became Version4.
 	version4Revision int64
-	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since Version4.
+	// withdrawals is sorted by deadline.
+	withdrawals []withdrawal
+	// changeHash is the sum of the hashes of all puts, withdrawals, token extensions and outcomes of numbered writes since Version4.
 	changeHash uint64
 
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
@@ -166,6 +168,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.store.AdvanceTime(logTime - previous)
 	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
+	m.applyDueWithdrawals()
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }

@@ -84,7 +84,7 @@ func (e *executor) beginRead(options *QueryOptions) (err error) {
 
 func (e *executor) beginRangeRead(options *QueryOptions, request *wire.RangeRequest) error {
 	err := e.beginRead(options)
-	if err == nil && !e.access.CanRead(request.Key, request.End) {
+	if err == nil && (!e.access.CanRead(request.Key, request.End) || request.RequiresWritePermission && !e.access.CanWrite(request.Key, request.End)) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return err

@@ -118,7 +118,7 @@ func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyVa
 	if request.Selection == wire.SelectAllKeys {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
 	} else {
-		e.appendLockKey(keyValue, request.Selection == wire.SelectContenderKeys)
+		e.appendLockKey(keyValue, request.CreatorID == keyValue.CreatorID)
 	}
 }
 

@@ -60,7 +60,9 @@ func TestCreatorSecretAuthorizesOnlyItsOwnContenderVersion(t *testing.T) {
 		{"waiter/1a", waiterRevision, []byte("other"), false},
 		{"waiter/1a", waiterRevision + 1, secret, false},
 		{"rewritten/1a", formerRevision, secret, false},
-		{"rewritten/1a", createKey("rewritten/1a"), secret, false},
+		{"rewritten/1a", putKey("rewritten/1a", 0), secret, false},
+		{"adopted/1a", createKey("adopted/1a"), secret, false},
+		{"adopted/1a", createKey("adopted/1a"), secret, true},
 		{"waiter/data", createKey("waiter/data"), secret, false},
 		{"plain/1a", putKey("plain/1a", 0), nil, false},
 		{"absent/1a", 0, nil, false},
@@ -71,9 +73,22 @@ func TestCreatorSecretAuthorizesOnlyItsOwnContenderVersion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFormerSigningKeyDeletesLockHolder(t *testing.T) {
-	testutil.ExpectFailure(t)
-	m, key := newTestMachine(t), []byte("holder/1a")
+func TestRangeReturnsCreatorIDOnlyIfRequestHasIt(t *testing.T) {
+	m, creatorID := newNewestMachine(t), kv.NewCreatorID(0xa1, 1)
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 60})
+	m.createContender(1, 0xa1)
+	for requestedID, expectedID := range map[kv.CreatorID]kv.CreatorID{0: 0, creatorID + 1: 0, creatorID: creatorID} {
+		request := &pb.RangeRequest{Key: []byte("n/"), RangeEnd: []byte("n0")}
+		request.ProtoReflect().SetUnknown((&wire.RangeRequest{Selection: wire.SelectContenderKeys, CreatorID: requestedID}).Append(nil))
+		contender := testutil.RequireResult(m.readRange(request, inlineWriteBudget))(t).Kvs[0]
+		if actualID := wire.DecodeCreatorID(contender.ProtoReflect().GetUnknown()); actualID != expectedID {
+			t.Errorf("a request with the creator ID %x returned %x, expected %x", requestedID, actualID, expectedID)
+		}
+	}
+}
+
+func TestFormerSigningKeyCannotDeleteLockHolder(t *testing.T) {
+	m, key := newNewestMachine(t), []byte("holder/1a")
 	m.caller = auth.Identity{Name: auth.RootName}
 	m.changeAuth(authEnablingChanges...)
 	leaked := m.GetAuthState()

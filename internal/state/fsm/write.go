@@ -87,7 +87,11 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	}
 	var previous kv.KeyValue
 	if e.machine.GetVersion() >= Version4 {
-		previous = e.transaction.PutWithStatus(request.Key, request.Value, request.Lease, request.CreatorID)
+		creatorID := request.CreatorID
+		if request.ReturnsReceipt && creatorID == 0 {
+			creatorID = kv.ReceiptOnlyCreatorID
+		}
+		previous = e.transaction.PutWithStatus(request.Key, request.Value, request.Lease, creatorID)
 		e.machine.changeHash += e.transaction.GetLastPutHash()
 	} else {
 		previous = e.transaction.Put(request.Key, request.Value, request.Lease)

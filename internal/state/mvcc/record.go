@@ -16,8 +16,9 @@ import (
 //	key
 //	modRevision   uvarint
 //	version       uvarint; 0 marks a tombstone, which ends here. Bits 62 and 63 hold the ContenderStatus,
-//	              or are both set: then the version is 1, and the other bits hold the CreatorID
+//	              or are both set: then the other bits hold the CreatorID
 //	age           uvarint: modRevision - createRevision
+//	version       only with a CreatorID, as above. It is omitted if the age is 0, and is then 1
 //	lease         uvarint
 //	valueLength   uvarint
 //	value
@@ -72,7 +73,19 @@ func encodeVersion(kv *KeyValue) int64 {
 	if kv.CreatorID != 0 {
 		return int64(creatorIDFlags | uint64(kv.CreatorID))
 	}
+	return encodeVersionAndStatus(kv)
+}
+
+func encodeVersionAndStatus(kv *KeyValue) int64 {
 	return kv.Version | int64(kv.ContenderStatus)<<contenderStatusShift
+}
+
+func decodeVersionAndStatus(version uint64, kv *KeyValue) {
+	kv.Version, kv.ContenderStatus = int64(version&(1<<contenderStatusShift-1)), ContenderStatus(version>>contenderStatusShift)
+}
+
+func hasSeparateVersion(kv *KeyValue) bool {
+	return kv.CreatorID != 0 && kv.ModRevision != kv.CreateRevision
 }
 
 func getRecordSize(kv *KeyValue) int {
@@ -80,6 +93,9 @@ func getRecordSize(kv *KeyValue) int {
 		getUvarintSize(kv.ModRevision) + getUvarintSize(encodeVersion(kv))
 	if kv.Version == 0 {
 		return size
+	}
+	if hasSeparateVersion(kv) {
+		size += getUvarintSize(encodeVersionAndStatus(kv))
 	}
 	return size + getUvarintSize(kv.ModRevision-kv.CreateRevision) + getUvarintSize(kv.Lease) +
 		getUvarintSize(int64(len(kv.Value))) + len(kv.Value)
@@ -97,6 +113,9 @@ func encodeRecord(record []byte, sequence uint64, kv *KeyValue) {
 		return
 	}
 	offset += binary.PutUvarint(record[offset:], uint64(kv.ModRevision-kv.CreateRevision))
+	if hasSeparateVersion(kv) {
+		offset += binary.PutUvarint(record[offset:], uint64(encodeVersionAndStatus(kv)))
+	}
 	offset += binary.PutUvarint(record[offset:], uint64(kv.Lease))
 	offset += binary.PutUvarint(record[offset:], uint64(len(kv.Value)))
 	copy(record[offset:], kv.Value)
@@ -112,12 +131,15 @@ func decodeRecord(data []byte, kv *KeyValue) int {
 	if kv.CreatorID = 0; version >= creatorIDFlags {
 		kv.CreatorID, version = CreatorID(version-creatorIDFlags), 1
 	}
-	kv.ContenderStatus = ContenderStatus(version >> contenderStatusShift)
-	if kv.ModRevision, kv.Version = int64(modRevision), int64(version&(1<<contenderStatusShift-1)); version == 0 {
+	decodeVersionAndStatus(version, kv)
+	if kv.ModRevision = int64(modRevision); version == 0 {
 		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil
 	} else {
 		var age, lease, valueLength uint64
-		age, offset = decodeUvarint(data, offset)
+		if age, offset = decodeUvarint(data, offset); kv.CreatorID != 0 && age != 0 {
+			version, offset = decodeUvarint(data, offset)
+			decodeVersionAndStatus(version, kv)
+		}
 		lease, offset = decodeUvarint(data, offset)
 		kv.CreateRevision, kv.Lease = int64(modRevision-age), int64(lease)
 		valueLength, offset = decodeUvarint(data, offset)

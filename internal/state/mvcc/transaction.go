@@ -48,7 +48,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 	return t.putKey(key, value, lease, putOptions{})
 }
 
-// PutWithStatus is Put, but a change of the lease does not change whether the key is a contender, and a new key gets creatorID.
+// PutWithStatus is Put, but a change of the lease does not change whether the key is a contender, and the new version gets creatorID.
 func (t *Transaction) PutWithStatus(key, value []byte, lease int64, creatorID CreatorID) (previous KeyValue) {
 	return t.putKey(key, value, lease, putOptions{recordsStatus: true, creatorID: creatorID})
 }
@@ -89,7 +89,11 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
-		if kv.CreatorID, kv.ContenderStatus = 0, options.status; options.recordsStatus {
+		if !hasSeparateVersion(&kv) {
+			// A record cannot hold both for a key that its transaction puts twice.
+			kv.CreatorID = 0
+		}
+		if kv.ContenderStatus = options.status; options.recordsStatus {
 			kv.ContenderStatus = previous.GetContenderStatusAfterPut(lease)
 		}
 		s.totals.addValue(previousRecord, &previous, -1)
