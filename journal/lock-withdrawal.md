@@ -25,13 +25,29 @@ That predecessor must have been a contender since its creation: it was never rew
 
 - The restore of a data directory replayed the log with a loop of its own, which omitted these deletions. Later revisions and compares then differed, and acknowledged writes were lost.
   Both now call `applyToMachine`. `TestOfflineReplayAppliesMemberRemoval` shows it.
-- Any older contender counted as a predecessor, also one that `upgrade finalize` had [marked](contender-status.md#keys-that-moved-before-version-4), so a holder's key was deleted. `TestMemberRemovalKeepsKeyBehindLateContender` shows it.
+- Any older contender counted as a predecessor, also one that `upgrade finalize` had [marked](contender-status.md#keys-that-moved-before-version-4), so a holder's key was deleted.
 
 **Cost.** 9 bytes in each such record, and up to 12 in its log entry. A member's removal reads all leased keys in apply.
 
 **Tests.** `TestFreeLockWithLostOutcomeIsReleased`, `TestMemberRemovalDeletesKeysOfWaitingCalls` and `TestMemberRemovalDeletesOnlyItsUnsharedWaiters`.
 
-**Still open.** The removal leaves a key that a repeated call has written again, because the earlier call may still wait on another replica. `TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall` shows it.
-So it does behind a rewritten key from before version 4, such as that of a leader that has proclaimed: its record equals that of data that was later attached to the lease of its name, behind which a call may hold the lock
-(`TestKnownIssueRemovalLeavesWaiterBehindRewrittenKeyOfVersion3`).
-It also leaves a key that has just become the first, whose grant may have been sent. A repeated call or a revocation frees the queue.
+## Keys that a member's removal left
+
+| Case | Cause | Fix | Tests |
+|---|---|---|---|
+| The call repeated an earlier one | A rewritten key had no creator ID, and the earlier call may still wait on another replica | Each version has the ID of its put. The removal schedules the deletion of a rewritten version for 1 s later in log time, by when a waiting call has written the key again. The removed replica applies no later entry, so it grants nothing meanwhile | `TestMemberRemovalDeletesKeyOfRepeatedCall`, `TestMemberRemovalKeepsKeysOfCallsOnOtherReplica`, `TestMemberRemovalDeletesRewrittenKeyUnlessAdopted` |
+| The predecessor was a rewritten key from before version 4 | Its record equals that of data that was later attached to the lease of its name. A call that shared an older call's copy of the queue ignored such a key, and could hold the lock behind it | A call shares only a copy that was read at the present cluster version. Every contender then counts as a predecessor, which replaces the rule above | `TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3`, `TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore` |
+
+**Cost.** A section in the snapshots of version 4.
+
+The removal leaves a key that has just become the first, because its grant may have been sent. A repeated call or a revocation frees the queue.
+
+## A waiter without the write permission
+
+**Symptom.** A waiting `Lock` or `Campaign` that lost only its write permission was granted a lock that it could not release.
+
+**Cause.** Only a read precedes the grant, because a write would add a commit to every hand-over.
+
+**Fix.** That read has an extra field, with which it also needs the write permission. The call fails and withdraws its key. The field never reaches apply, so it needs no cluster version, and an earlier replica ignores it.
+
+**Test.** `TestWaiterWithoutWritePermissionIsNotGranted`, on a replica and through two proxies.
