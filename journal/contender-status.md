@@ -45,7 +45,8 @@ and `member remove` took a holder behind one for a waiter and [deleted it](lock-
 **Still open.** No rule can find a move that is compacted. Take two histories that create the leases 1 and 2. One puts `n/1` with lease 1 and then with lease 2, and the other puts it with lease 2 twice.
 After a compaction both have the same keys, revisions, versions and leases, yet only the first has a contender. Any rule therefore ignores a holder or blocks a lock by data.
 
-A key without a lease is not marked either: it would block its lock for ever, although the lock has worked without it, and earlier releases have left such keys behind.
+A key without a lease is not marked either. Take two histories that put `n/1` with lease 1 and then without a lease. In one its holder still works. In the other it has ended, its lease serves other keys or has expired, and the lock
+has been free ever since, as version 3 defines it. The logs are equal. Marking the key blocks the second lock for ever, because no lease deletes it, and puts it ahead of whoever holds that lock by then.
 `TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored` shows both cases.
 
 **Tests.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten, and `TestResumedLeaderOfEarlierReleaseKeepsElection` with the processes of each release.

@@ -29,4 +29,15 @@ Test: `TestSmallLeaseExpiresBeforeBacklogOfLargeLeases`.
 A tester (a model) that wrote none of the code thereby stalled all writes for 30 of 33 s, with 6 million leased keys. The mark needs such a read only of one lease, near 128 keys.
 Tests: `TestExpiryDuringDeletionReadsOnlyLeasesThatItRemoves` and `TestLargeLeaseMarkDoesNotDependOnProgressOfDeletion`.
 
-**Still open.** The large leases themselves end late, because a faster expiry would stall all writes. `TestKnownIssueLeasesWithMillionsOfKeysExpireLate` shows it.
+**Still open.** The large leases themselves end late. `TestKnownIssueLeasesWithMillionsOfKeysExpireLate` shows it.
+
+**Failed attempt: a faster pace.** 60 leases with 3 million interleaved keys were due together on one replica, beside 32 writers, on four shared cores. One run each:
+
+| Log time per unit of cost | The last lease ends after | Puts per second, before and during | Slowest put |
+|---|---|---|---|
+| 400 ns (kept) | 4.9 s | 13,300 and 5,200 | 65 ms |
+| 200 ns | 2.5 s | 18,300 and 2,900 | 68 ms |
+| No pacing | 2.7 s | 13,000 and 55 | 2.7 s |
+
+So no pace meets 2 s there, even if it stalls every write. 200 ns would pass the test, which has 1.5 million keys, but leaves the apply loop no reserve for the renewals of live leases.
+A fix must hide a lease's keys without visiting them. The store can do that only for a range, because its tree counts the keys below each node.

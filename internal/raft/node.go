@@ -51,6 +51,8 @@ type RecoveredState struct {
 	DataLoss DataLoss
 	// IsVerified means that the witness matches the disk.
 	IsVerified bool
+	// IsTrusted means that the operator wrote the witness, and implies IsVerified. See Node.TrustDisk.
+	IsTrusted bool
 }
 
 type role uint8
@@ -126,9 +128,9 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	if state.IsVerified && n.verifiedGeneration == (generation{}) {
 		n.minLogFloor = Position{Index: n.log.lastIndex, Term: n.log.getLastEntry().Term}
 	}
-	if _, position := findVerification(n.verifications, config.ID); state.IsVerified && position == len(n.verifications) {
+	if _, position := findVerification(n.verifications, config.ID); state.IsTrusted || state.IsVerified && position == len(n.verifications) {
 		// The first release saves no Verification. Those up to the end of the log preceded the last run on this disk.
-		n.reliesOnWitness, n.verifiedGeneration = false, generation{term: n.log.getLastEntry().Term, index: n.log.lastIndex}
+		n.reliesOnWitness, n.verifiedGeneration = false, n.findCoveredGeneration()
 	}
 	// A snapshot, a commit bound or a verification can be saved before the WAL has recorded its term.
 	if lastTerm := max(n.log.getLastEntry().Term, n.commitBound.Term, n.verifiedGeneration.term); lastTerm > n.term {

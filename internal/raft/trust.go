@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// TrustDisk makes the node verified, like a restart with RecoveredState.IsVerified.
+// TrustDisk makes the node verified, like a restart with RecoveredState.IsTrusted.
 // The operator knows that the disk held, at NewNode, everything that the member had acknowledged.
 func (n *Node) TrustDisk() error {
 	switch {
@@ -18,6 +18,15 @@ func (n *Node) TrustDisk() error {
 	}
 	// An election that began while the node was unverified stays subject to the unanimous rule, so it is abandoned.
 	n.becomeFollower()
-	n.markVerified(n.findLatestGeneration())
+	n.markVerified(n.findCoveredGeneration())
 	return nil
+}
+
+// findCoveredGeneration is findLatestGeneration, but at least the end of the log, because the first release saves no Verification.
+func (n *Node) findCoveredGeneration() generation {
+	latest, logEnd := n.findLatestGeneration(), generation{term: n.log.getLastEntry().Term, index: n.log.lastIndex}
+	if latest.isAfter(logEnd) {
+		return latest
+	}
+	return logEnd
 }

@@ -24,6 +24,8 @@ type commitBoundRecord struct {
 	Verifications []raft.Verification `json:"admissions"`
 	// Earlier releases ignore DataLoss, and drop it when they next save the file.
 	DataLoss raft.DataLoss `json:"dataLoss,omitzero"`
+	// IsTrusted is true from TrustDisk of the stopped replica until the next save.
+	IsTrusted bool `json:"isTrusted,omitempty"`
 }
 
 // loadCommitBound returns zero if the file is missing or damaged. The next message from a peer replaces it.

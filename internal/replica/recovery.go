@@ -89,6 +89,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	r.apply.publishApplied()
 	diskID, sequence, hasWitness := config.Witness.Load()
 	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
+	state.IsTrusted = state.IsVerified && record.IsTrusted
 	// The witness overrides saved evidence, which the first release does not clear.
 	if !state.IsVerified {
 		state.DataLoss = disk.findDataLoss(record.DataLoss, config.Witness)
@@ -171,7 +172,7 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 	if config.InitialMembership = identity.Membership; disk.isOfOtherCluster(config) {
 		return fmt.Errorf("data directory %s %w: its WAL and snapshot belong to another cluster", dataDirectory, ErrDataLoss)
 	}
-	record.Verifications = raft.CountVerification(record.Verifications, identity.MemberID)
+	record.Verifications, record.IsTrusted = raft.CountVerification(record.Verifications, identity.MemberID), true
 	if err := saveCommitBound(config, record); err != nil {
 		return fmt.Errorf("save commit bound: %w", err)
 	}

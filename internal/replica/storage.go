@@ -53,7 +53,7 @@ func (s *storageStage) saveWrite(task *storageTask) error {
 		}
 	}
 	if write.HasCommitBound {
-		if err := saveCommitBound(&s.config, commitBoundRecord{s.config.ClusterID, write.CommitBound, write.Verifications, write.DataLoss}); err != nil {
+		if err := saveCommitBound(&s.config, commitBoundRecord{ClusterID: s.config.ClusterID, CommitBound: write.CommitBound, Verifications: write.Verifications, DataLoss: write.DataLoss}); err != nil {
 			return fmt.Errorf("save commit bound: %w", err)
 		}
 	}

@@ -83,6 +83,42 @@ func TestKnownIssueTrustDiskRefusesDiskRebuiltByFirstRelease(t *testing.T) {
 	peer.WaitUntilReady()
 }
 
+// The replica first hears of its catch-up under the first release after the operator has trusted its disk.
+func TestTrustedDiskOfFirstReleaseStaysVerified(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"stopped": true, "running": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := releases[0].startCluster(t, cluster.Options{})
+			peer, trusted := c.Replicas[0], c.Replicas[2]
+			upgradeReplicas(c.Replicas[:2]...)
+			trusted.Stop()
+			trusted.RemoveWitness()
+			c.StartAll()
+			c.Replicas[1].Stop()
+			cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, trusted, 5*time.Second) })
+			peer.Kill()
+			trusted.Kill()
+			trusted.RemoveWitness()
+			trusted.CommandPrefix = nil
+			trusted.Start()
+			trusted.WaitForLog("no witness matches the disk")
+			if isStopped {
+				trusted.Kill()
+			}
+			cluster.WaitUntil(t, "the disk is trusted", func() error {
+				_, err := cluster.RunQuorate("recover", "trust-disk", "--data-dir", trusted.DataDirectory)
+				return err
+			})
+			if isStopped {
+				trusted.Start()
+			}
+			peer.Start()
+			trusted.WaitUntilReady()
+		})
+	}
+}
+
 // moveMember gives the member of former a new address, and returns the stopped replica for it.
 func moveMember(t *testing.T, c *cluster.Cluster, former *cluster.Replica) *cluster.Replica {
 	replacement := c.AddReplica(former.Name)
