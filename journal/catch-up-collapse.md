@@ -13,7 +13,7 @@ bin/quorate-bench run-local --system 'q=bin/quorate --watch-stall-timeout 15s' -
 **Cause.** Lagging watchers share cached pages only if their cursors are equal, so pages end at aligned revisions. But a response ends where the stream's window does, and that client's windows are small.
 Each cursor was then unique. For a response of 2 to 8 KiB the replica encoded a page of up to 256 KiB, which also evicted a useful one. That took 62% of its time.
 
-**Fix.** The replica's cache serves a cursor from any page that contains it. A page has a checkpoint every 4 KiB, so the search decodes few events. The result shares the page's bytes, and a shard that holds it is charged for that page once.
+**Fix.** The replica's cache serves a cursor from any page that contains it. A page has a checkpoint every KiB, so the search decodes few events. The result shares the page's bytes, and a shard that holds it is charged for that page once.
 
 | After the pause, one run each on a busy machine; million deliveries/s | Default memory | `--memory-limit 1GiB` |
 |---|---|---|
@@ -24,23 +24,35 @@ Each cursor was then unique. For a response of 2 to 8 KiB the replica encoded a 
 
 Whole pages alone fail once distinct pages fill the shard's share. They were left out, because they also make the responses to a slow reader larger.
 
-**Cost.** Up to 2 KiB per cached page, within the cache's limit.
+**Cost.** Up to 6 KiB per cached page, within the cache's limit.
 
 **Tests.** `TestLaggingWatchersWithSmallWindowsSharePages`: 20 streams read each event 338 times from the store without the fix. `TestSuffixOfCachedPageEqualsPageFromStore` and `TestHeldSuffixesChargeTheirPageOnce`.
 
-## What remains
+## On proxies, and beyond the cache
 
-A watcher that shares no page costs several times as much as a live one, so a process that is fast enough for live watchers can be too slow for the same ones once they lag. No run had a violation.
+A lagging watcher still cost several times as much as a live one, so a process that was fast enough for live watchers was too slow for the same ones once they lagged.
 
-| One run each; million deliveries/s | Offered | After the pause | With whole pages too |
+| Cause | Fix |
+|---|---|
+| A proxy copied a page from its log for each response, or fetched one for each cursor | It caches both kinds and serves their suffixes. A fetched page also answers the queued fetches that start within it |
+| Each response decoded its events to find its end | It ends at a checkpoint |
+| Cursors that spanned more than the cache evicted each other's pages | A pass serves the watchers of a range by ascending cursor, and a stream takes as much of its page as it accepts |
+
+Always serving the oldest cursors first was rejected: a replay of old history would starve watchers that lag slightly. Each stream still has one turn per pass.
+
+| One core and one run each; million deliveries/s | Offered | Before | After |
 |---|---|---|---|
-| A rack proxy, 2,000 streams, a pause of 3 s | 8 | 3 to 4; the delay grows | 3 to 10 in one run, and 4 to 6 in another, with cut-offs after 30 s |
-| The same with 1,000 streams and one core | 5 | 3.5 at first, and above 5 after 3 s | Normal after 7 s |
-| A replica with a cache of 2 MiB, 1,000 streams, a pause of 8 s: 4 MB of events | 10 | 6 to 10; the delay grows | 2 to 7, with cut-offs |
+| A rack proxy, 1,400 streams, a pause of 3 s | 5.6 | 3.5 to 6; 135 cut off | Normal within 4 s |
+| The same with `--history-size 512KiB`, a pause of 10 s and the default stall timeout | 5.6 | Normal within 24 s | Normal within 9 s |
+| A replica with a cache of 2 MiB, 1,000 streams, a pause of 8 s | 10 | 2 to 2.6; 804 cut off | 13 to 16; 44 cut off |
+| The same with the default stall timeout | 10 | | 12 to 19; normal within 19 s |
 
-A proxy copies a page from its log for each response, and decodes the events that it sends. Each took 22% of its time, so shared pages alone would probably not suffice.
-On a replica, cursors that span more than the cache evict each other's pages. Serving the oldest cursors first would gather them, but changes the fairness between streams. Neither was built.
-`TestKnownIssueProxyRebuildsPageForEachSmallWindow` and `TestKnownIssueWatchersSpreadBeyondPageCacheRebuildPages` count the repeated work.
+That replica now spends its time on encryption and socket writes. The 44 reached the timeout of 15 s while the others caught up.
+
+**Cost.** A proxy decodes each page that it caches. A stream's turn can send a whole page, so the next stream waits longer for its own.
+
+**Tests.** `TestWatchersWithSmallWindowsSharePagesOfLog`, `TestFetchedPageServesLaterCursors`, `TestWatchersSpreadBeyondPageCacheSharePages`, `TestPrefixFromCheckpointsEqualsDecodedPrefix`,
+and `TestPassOverSpreadWatchersBuildsEachPageOnce`, in which an unsorted pass read each event 13 times.
 
 ## The original run
 

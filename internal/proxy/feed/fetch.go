@@ -33,8 +33,9 @@ func (q *fetchQueue) endFetch(sent *fetch) {
 }
 
 type fetch struct {
-	query      watch.PageQuery
-	id         int64
+	query watch.PageQuery
+	id    int64
+	// waiters is nil once the fetch is complete, which it can be in fetchQueue.unsent.
 	waiters    []watch.PageWaiter
 	allowsGaps bool
 }
@@ -48,7 +49,7 @@ func (c *Client) findRange(selector watch.Selector) *watchedRange {
 }
 
 func (c *Client) fetchPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, allowsGaps bool, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
-	if page = c.pages.GetPage(query); page != nil {
+	if page = c.pages.FindSuffix(query); page != nil {
 		return page, false
 	}
 	if pending := c.fetchesByQuery[query]; pending != nil {
@@ -82,6 +83,9 @@ func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCou
 		next := q.unsent[0]
 		q.unsent[0] = nil
 		q.unsent = q.unsent[1:]
+		if next.waiters == nil {
+			continue
+		}
 		query, watched := &next.query, c.findRange(next.query.Selector)
 		if watched == nil {
 			c.completeFetch(flushQueue, next, nil)
@@ -119,10 +123,27 @@ func (c *Client) receivePage(flushQueue *rpc.FlushQueue, response *wire.FeedResp
 		page = &watch.Page{CompactRevision: received.CompactRevision}
 	} else if received.Next.Revision != 0 {
 		page = &watch.Page{Events: response.Events, ByteCount: len(response.Events) + received.MeasuredBytes, EventCount: received.EventCount, Next: received.Next}
+		page.BuildCheckpoints(c.options.Watch.Limits.PageBytes)
 		c.pages.AddPage(answered.query, page)
+		c.completeCoveredFetches(flushQueue, answered.query, page.Next.Revision)
 	}
 	c.completeFetch(flushQueue, answered, page)
 	c.sendFetches(flushQueue)
+}
+
+// completeCoveredFetches answers the unsent fetches that start within the page of answered, which ends before nextRevision.
+func (c *Client) completeCoveredFetches(flushQueue *rpc.FlushQueue, answered watch.PageQuery, nextRevision int64) {
+	const maxSearchedFetchCount = 4096
+	if !answered.IsBulk {
+		return
+	}
+	for _, unsent := range c.bulkFetches.unsent[:min(len(c.bulkFetches.unsent), maxSearchedFetchCount)] {
+		if revision := unsent.query.From.Revision; unsent.waiters != nil && answered.From.Revision < revision && revision < nextRevision && unsent.query.Selector == answered.Selector {
+			if page := c.pages.FindSuffix(unsent.query); page != nil {
+				c.completeFetch(flushQueue, unsent, page)
+			}
+		}
+	}
 }
 
 func (c *Client) completeFetch(flushQueue *rpc.FlushQueue, completed *fetch, page *watch.Page) {
@@ -130,6 +151,7 @@ func (c *Client) completeFetch(flushQueue *rpc.FlushQueue, completed *fetch, pag
 	for _, waiter := range completed.waiters {
 		waiter.ReceivePage(flushQueue, page)
 	}
+	completed.waiters = nil
 }
 
 // requeueFetches follows the end of a connection.

@@ -15,6 +15,10 @@ const (
 	blockSearchCost = 2
 	// A page is fetched, although the log has its events, if maxSearchedBlockCount blocks have fewer events than that.
 	maxSearchedBlockCount = 512
+	// A page of the log is cached if it fills 1/minCachedPageDivisor of watch.Limits.PageBytes.
+	minCachedPageDivisor = 32
+	// A block that fills 1/minSharedBlockDivisor of it is a page by itself.
+	minSharedBlockDivisor = 8
 	// maxBlockCount keeps the log of a nearly idle proxy, whose blocks have one event each, far below its byte limit.
 	maxBlockCount = 2048
 	// maxRangeCountForGaps bounds the fetches that wire.FeedRequest.AllowsGaps causes for overlapping ranges.
@@ -121,11 +125,20 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	watched, log := c.findRange(query.Selector), c.log.blocks
 	blocks, isComplete := c.log.listBlocks(query.From.Revision)
 	isInLog := r.generation == c.generation && watched != nil && isComplete && query.From.Revision >= watched.firstRevision
-	c.mutex.Unlock()
 	// Only a replica knows the positions inside a revision.
-	if isInLog && query.From.EventIndex == 0 && !query.IsMeasurement {
+	isInLog = isInLog && query.From.EventIndex == 0 && !query.IsMeasurement
+	// The pages of the log are full ones for every query.
+	bulkQuery := watch.PageQuery{Selector: query.Selector, From: query.From, IsBulk: true}
+	if isInLog {
+		page = c.pages.FindSuffix(bulkQuery)
+	}
+	c.mutex.Unlock()
+	if page != nil && page.Next.EventIndex == 0 && page.Next.Revision <= toRevision+1 {
+		return page, false
+	}
+	if isInLog {
 		if page = r.buildPage(&query, log, len(log)-len(blocks), toRevision); page != nil {
-			return page, false
+			return r.cachePage(bulkQuery, page), false
 		}
 	}
 	c.mutex.Lock()
@@ -138,11 +151,29 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	return c.fetchPage(flushQueue, query, allowsGaps, waiter)
 }
 
+// cachePage returns a result of buildPage, or its cached copy. A stream with a small window takes only the start of a page at a time.
+func (r *logReader) cachePage(query watch.PageQuery, built *watch.Page) *watch.Page {
+	c := r.client
+	pageBytes := c.options.Watch.Limits.PageBytes
+	if !built.IsTransient || len(built.Events) < pageBytes/minCachedPageDivisor {
+		return built
+	}
+	page := &watch.Page{Events: slices.Clone(built.Events), ByteCount: built.ByteCount, EventCount: built.EventCount, Next: built.Next}
+	page.BuildCheckpoints(pageBytes)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r.generation == c.generation {
+		c.pages.AddPage(query, new(*page))
+	}
+	page.Cost = built.Cost + page.EventCount
+	return page
+}
+
 // buildPage returns events of the blocks from log[startIndex] on, or nil if a fetch is better.
 func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex int, toRevision int64) *watch.Page {
-	// A page grows to minBytes, and then to an aligned revision. A block of minSharedBytes is a page by itself.
+	// A page grows to minBytes, and then to an aligned revision.
 	pageBytes := r.client.options.Watch.Limits.PageBytes
-	page, minBytes, minSharedBytes, endRevision := &r.page, pageBytes/3, pageBytes/8, toRevision+1
+	page, minBytes, minSharedBytes, endRevision := &r.page, pageBytes/3, pageBytes/minSharedBlockDivisor, toRevision+1
 	*page = watch.Page{Events: page.Events[:0], Next: query.From, IsTransient: true}
 	var searchedGroup *blockGroup
 	var selected blockMask
@@ -156,7 +187,7 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 			break
 		}
 		if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
-			receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision)
+			receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision, pageBytes)
 			receivesAll = receivesAll && b.lastRevision <= toRevision
 			switch page.Cost += blockSearchCost; {
 			case receivesAll && page.EventCount == 0 && len(b.events) >= minSharedBytes:

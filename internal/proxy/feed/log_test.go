@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/service/watch"
-	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
 
@@ -86,14 +85,13 @@ func TestWatchersAtDifferentRevisionsReachSharedPages(t *testing.T) {
 }
 
 // A stream with a small window takes only the first events of each page, so its cursor is rarely at the end of one.
-func TestKnownIssueProxyRebuildsPageForEachSmallWindow(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWatchersWithSmallWindowsSharePagesOfLog(t *testing.T) {
 	const watcherCount, blockCount, eventsPerBlock, minEventsPerResponse, maxCopiesPerEvent = 20, 100, 200, 100, 10
 	reader, events := openTestLog(blockCount, eventsPerBlock, 1)
 	var copyCount int
 	for index := range int64(watcherCount) {
 		for revision, lastRevision := 1+index, int64(len(events)); revision <= lastRevision; revision += minEventsPerResponse + index {
-			if page := readBulkPage(reader, allKeys, revision, lastRevision); page.IsTransient {
+			if page := readBulkPage(reader, allKeys, revision, lastRevision); page.IsTransient || page.Cost > 0 {
 				copyCount += page.EventCount
 			}
 		}

@@ -24,6 +24,8 @@ const (
 type catchUpState struct {
 	// readyBacklogs are served round-robin, one page each. They may include empty ones, whose stream may have left the shard.
 	readyBacklogs queue[*backlog]
+	// sortedCount elements of readyBacklogs remain from the last sortBacklogs.
+	sortedCount int
 	// retriedReads are repeated at retryTime.
 	retriedReads []*pageRead
 	retryTime    time.Duration
@@ -51,7 +53,7 @@ type pageRead struct {
 	// Exactly one of watcher and fetch is set.
 	watcher *watcher
 	fetch   *wire.FeedRequest
-	// page is the loaded result of the last query. It is dropped if the stream cannot take it at once.
+	// page is the loaded result of the last query, or its unsent suffix. It is dropped if the stream cannot take it at once.
 	page *Page
 	// A watcher that starts at an old revision is late only from startTime: its creation, or when it
 	// reached its lowest lag, of startLag revisions. startTime is 0 for a watcher that has been live.
@@ -192,6 +194,9 @@ func (s *shard) advanceLaggingStreams() {
 		s.retriedReads, s.retryTime = nil, 0
 	}
 	serveQueue(s, &s.readyBacklogs, func(ready *backlog) {
+		if s.sortedCount--; s.sortedCount <= 0 {
+			defer s.sortBacklogs()
+		}
 		if ready.readCount == 0 || ready.stream.isClosed {
 			return
 		}
@@ -244,9 +249,20 @@ func (s *stream) advanceBacklog() bool {
 	case r.fetch != nil:
 		s.feed.answerFetch(r)
 	default:
-		r.advanceWatcher(writableBytes)
+		r.deliverPage(writableBytes)
 	}
 	return true
+}
+
+// deliverPage sends responses from one page for as long as the stream accepts them. The cache may evict the page before the stream's next turn.
+func (r *pageRead) deliverPage(writableBytes int) {
+	for r.advanceWatcher(writableBytes); r.page != nil; r.advanceWatcher(writableBytes) {
+		if writableBytes = r.stream.getWritableBytes(); writableBytes == 0 || r.stream.isClosed {
+			r.page = nil
+			r.stream.backlog.queuedReads.pushBack(r)
+			return
+		}
+	}
 }
 
 // buildQuery returns the watcher's query at a position, and the last revision that it may deliver.
@@ -259,6 +275,7 @@ func (r *pageRead) buildQuery(from kv.Position) (query PageQuery, toRevision int
 }
 
 // advanceWatcher sends the whole revisions of one page that fit in writableBytes, or starts a transfer.
+// If it leaves the rest of the page in r.page, it does not queue r.
 func (r *pageRead) advanceWatcher(writableBytes int) {
 	s, w := r.stream, r.watcher
 	if w.nextRevision >= s.shard.position {
@@ -286,9 +303,14 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 			responseBytes *= heldResponseFactor
 		}
 		prefix := page.findPrefix(toRevision, responseBytes)
+		if !page.IsTransient && prefix.byteCount < len(page.Events) && prefix.next.Revision <= toRevision {
+			r.page = page.getSuffix(prefix.next.Revision)
+		}
 		if prefix.byteCount > maxBytes {
 			s.backlog.transfer = &transfer{read: r, position: query.From, response: prefix, isMeasured: true}
-			s.backlog.transfer.sendPage(page)
+			if s.backlog.transfer.sendPage(page); s.getTransfer() != nil {
+				r.page = nil
+			}
 			return
 		}
 		if prefix.eventCount > 0 {
@@ -316,7 +338,9 @@ func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 func (r *pageRead) completeStep(nextRevision int64) {
 	w := r.watcher
 	if w.nextRevision, r.omitsPrevious = nextRevision, false; nextRevision < r.stream.shard.position || r.isLate {
-		r.stream.backlog.queuedReads.pushBack(r)
+		if r.page == nil {
+			r.stream.backlog.queuedReads.pushBack(r)
+		}
 		return
 	}
 	r.endRead()

@@ -12,7 +12,7 @@ import (
 const smallPageDivisor = 16
 
 // checkpointsPerPage divides Limits.PageBytes into the distance between Page.checkpoints.
-const checkpointsPerPage = 64
+const checkpointsPerPage = 256
 
 // PageQuery identifies a Page.
 type PageQuery struct {
@@ -54,17 +54,41 @@ func (p *Page) getAllocation() *Page {
 
 // getSuffix returns the events of p from revision on, without a copy. p must be immutable and have whole revisions, including that one.
 func (p *Page) getSuffix(revision int64) *Page {
-	suffix := &Page{Events: p.Events, EventCount: p.EventCount, Next: p.Next, parent: p}
-	if count := sort.Search(len(p.checkpoints), func(index int) bool { return p.checkpoints[index].next.Revision > revision }); count > 0 {
-		suffix.removePrefix(p.checkpoints[count-1])
-	}
-	suffix.removePrefix(suffix.findPrefix(revision-1, math.MaxInt))
-	return suffix
+	skipped := p.findPrefix(revision-1, math.MaxInt)
+	events := p.Events[skipped.byteCount:]
+	return &Page{Events: events, ByteCount: len(events), EventCount: p.EventCount - skipped.eventCount, Next: p.Next, parent: p.getAllocation()}
 }
 
-func (p *Page) removePrefix(prefix eventPrefix) {
-	p.Events = p.Events[prefix.byteCount:]
-	p.ByteCount, p.EventCount = len(p.Events), p.EventCount-prefix.eventCount
+// addCheckpoint ignores a prefix that is near the previous one. pageBytes is Limits.PageBytes.
+func (p *Page) addCheckpoint(prefix eventPrefix, pageBytes int) {
+	if prefix.byteCount > (len(p.checkpoints)+1)*pageBytes/checkpointsPerPage {
+		p.checkpoints = append(p.checkpoints, prefix)
+	}
+}
+
+// BuildCheckpoints decodes p before it is shared, so that the watchers that take parts of it need not. pageBytes is Limits.PageBytes.
+func (p *Page) BuildCheckpoints(pageBytes int) {
+	var prefix eventPrefix
+	for reader := wire.NewEventReader(p.Events); reader.Next(); prefix.byteCount, prefix.eventCount = reader.GetOffset(), prefix.eventCount+1 {
+		if reader.Event.ModRevision != prefix.next.Revision {
+			prefix.next.Revision = reader.Event.ModRevision
+			p.addCheckpoint(prefix, pageBytes)
+		}
+	}
+}
+
+// findCheckpoint returns the longest prefix of p within toRevision and maxBytes that needs no decoding. It may be empty.
+func (p *Page) findCheckpoint(toRevision int64, maxBytes int) eventPrefix {
+	whole := p.getAllocation()
+	skippedBytes := len(whole.Events) - len(p.Events)
+	count := sort.Search(len(whole.checkpoints), func(index int) bool {
+		return whole.checkpoints[index].next.Revision > toRevision+1 || whole.checkpoints[index].byteCount-skippedBytes > maxBytes
+	})
+	if count == 0 || whole.checkpoints[count-1].byteCount <= skippedBytes {
+		return eventPrefix{}
+	}
+	found := whole.checkpoints[count-1]
+	return eventPrefix{found.byteCount - skippedBytes, found.eventCount - (whole.EventCount - p.EventCount), found.next}
 }
 
 // eventPrefix describes the start of a sequence of encoded events.
@@ -75,13 +99,18 @@ type eventPrefix struct {
 }
 
 // findPrefix returns the revisions of p through toRevision that fit in maxBytes, and at least the first of them.
+// It stops at a checkpoint that has more than half of maxBytes, because decoding an event costs more than sending it.
 func (p *Page) findPrefix(toRevision int64, maxBytes int) eventPrefix {
 	whole := eventPrefix{len(p.Events), p.EventCount, p.Next}
 	if whole.next.Revision <= toRevision+1 && whole.byteCount <= maxBytes {
 		return whole
 	}
-	var accepted, candidate eventPrefix
-	for reader := wire.NewEventReader(p.Events); ; candidate.byteCount, candidate.eventCount = reader.GetOffset(), candidate.eventCount+1 {
+	start := p.findCheckpoint(toRevision, maxBytes)
+	if start.byteCount > maxBytes/2 || start.next.Revision > toRevision {
+		return start
+	}
+	accepted, candidate := start, start
+	for reader := wire.NewEventReader(p.Events[start.byteCount:]); ; candidate.byteCount, candidate.eventCount = start.byteCount+reader.GetOffset(), candidate.eventCount+1 {
 		hasEvent, revision := reader.Next(), p.Next.Revision
 		if hasEvent {
 			if revision = reader.Event.ModRevision; revision == candidate.next.Revision {

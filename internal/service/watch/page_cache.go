@@ -31,8 +31,8 @@ func NewPageCache(maxBytes int, options *Options) *PageCache {
 	return &PageCache{maxBytes: maxBytes, options: options}
 }
 
-// GetPage returns nil if query is not cached.
-func (c *PageCache) GetPage(query PageQuery) *Page {
+// getPage returns nil if query is not cached.
+func (c *PageCache) getPage(query PageQuery) *Page {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	page := c.pages[query]
@@ -40,9 +40,9 @@ func (c *PageCache) GetPage(query PageQuery) *Page {
 	return page
 }
 
-// findSuffix is GetPage that also serves a bulk query from a page that starts earlier. A watcher's cursor stops wherever
+// FindSuffix is getPage that also serves a bulk query from a page that starts earlier. A watcher's cursor stops wherever
 // the window of its stream ends. If each such cursor built a page, a backlog would slow delivery until it could only grow.
-func (c *PageCache) findSuffix(query PageQuery) *Page {
+func (c *PageCache) FindSuffix(query PageQuery) *Page {
 	revision := query.From.Revision
 	if isDivisible(query) {
 		c.mutex.Lock()
@@ -52,7 +52,7 @@ func (c *PageCache) findSuffix(query PageQuery) *Page {
 		}
 		c.mutex.Unlock()
 	}
-	switch page := c.GetPage(query); {
+	switch page := c.getPage(query); {
 	case page == nil || query.From.Revision == revision:
 		return page
 	case revision < page.Next.Revision:

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"quorate/internal/kv"
-	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 )
 
@@ -42,8 +41,7 @@ func TestLaggingWatchersWithSmallWindowsSharePages(t *testing.T) {
 	checkPageSharing(t, Options{}, 7)
 }
 
-func TestKnownIssueWatchersSpreadBeyondPageCacheRebuildPages(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWatchersSpreadBeyondPageCacheSharePages(t *testing.T) {
 	// The cache has 512 KiB, and the start revisions span about twice that.
 	checkPageSharing(t, Options{Limits: GetDefaultLimits(16 << 20)}, 900)
 }

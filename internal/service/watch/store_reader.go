@@ -108,7 +108,7 @@ func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTim
 }
 
 func (r *storeReader) ReadPage(_ *rpc.FlushQueue, query PageQuery, toRevision int64, _ PageWaiter) (page *Page, isLoading bool) {
-	if page = r.cache.findSuffix(query); page != nil {
+	if page = r.cache.FindSuffix(query); page != nil {
 		return page, false
 	}
 	switch err := r.buildPage(&query, toRevision); {
@@ -155,8 +155,8 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 		}
 		if event.ModRevision != complete.next.Revision {
 			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
-			if isDivisible(*query) && page.ByteCount > (len(page.checkpoints)+1)*maxBytes/checkpointsPerPage {
-				page.checkpoints = append(page.checkpoints, complete)
+			if isDivisible(*query) {
+				page.addCheckpoint(complete, maxBytes)
 			}
 			if endRevision == 0 && query.IsBulk && page.ByteCount >= maxBytes/2 {
 				endRevision = AlignRevision(query.From.Revision, event.ModRevision)
