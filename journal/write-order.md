@@ -24,7 +24,7 @@ It made `--replace` fail large puts of a client with a round trip of 30 ms, in 3
 A tester (a model) found that distant clients which write every 12 s lost their verdict each time. Each such write held the others for 40 ms, and its credit for 100 ms without a sample that could grow the window.
 A connection that never had a prompt ACK now stays slow. Beside 1,000 occasional writers, the median read took 1 ms instead of 23 (one run each, with the next change too).
 Returning the credit with the position was undone. Beside 300 first writes of 100 KB at 200 ms, it cut a local put of 100 KB from 2.1 s to 0.6 s. But another tester showed that writes of 500 KB then took twice as long, and timed out or were refused.
-So first writes still delay others, and a proxy of 256 MiB refused 372 of 600 (`TestKnownIssueFirstWritesOfDistantClientsDelayOthers`).
+So first writes still delayed others, and a proxy of 256 MiB refused 372 of 600. They now [wait without credit](ping-rounds.md).
 PINGs at the start of each connection were rejected: grpcio reads its socket only during a call, so an idle client would count as slow and lose the order.
 
 **Another tester** then found five more defects. A client whose event loop ran only every 600 ms could never answer in time, and so never write; after two such answers it is now checked as over TCP. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.
@@ -35,7 +35,7 @@ PINGs at the start of each connection were rejected: grpcio reads its socket onl
 
 For a slow HTTP/2 connection, a proxy must choose. What it knows about the client is one one-way delay old. A call that arrives on another connection within that delay before W1 is sent may have been made after the client gave up, and nothing in it says so.
 So that call must wait behind W1 until the client has answered, or W1 must wait for a gap in all calls, which a busy proxy never has, or the order is lost. The first lets one distant client delay all others by its round trips, and the second fails its writes.
-A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite`.
+A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms. Beyond that, TCP takes the second [for the calls on the same keys](ping-rounds.md).
 
 **Still open.** An unnumbered change whose upstream connection ends can still arrive later.
 A change that reaches a frozen upstream, in the 100 ms before the proxy leaves it, holds the later ones until the keepalive ends its connection: `TestKnownIssueChangeOnFrozenUpstreamDelaysLaterChanges`.

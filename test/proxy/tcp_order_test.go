@@ -2,7 +2,9 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -31,8 +34,7 @@ func TestWriteWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite(t *testin
 	checkOrderOverTCP(t, false)
 }
 
-func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestCanceledWriteOfSlowTCPConnectionDoesNotFollowLaterWrite(t *testing.T) {
 	t.Parallel()
 	checkOrderOverTCP(t, true)
 }
@@ -65,6 +67,95 @@ func checkOrderOverTCP(t *testing.T, isSlow bool) {
 	}
 }
 
+// runAbandonedChange delivers a change of a slow connection after its client has given up and sendLaterCall
+// has returned, and its cancellation later still. It reports whether the change was executed.
+func runAbandonedChange(t *testing.T, method string, request any, sendLaterCall func(context.Context, pb.KVClient) *pb.ResponseHeader) (isExecuted bool) {
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	socket, other := dialHeldConn(t, "tcp", proxy.ClientAddress), pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress))
+	conn := newGRPCConn(t, delayedReadConnection{socket, 40 * time.Millisecond}, nil)
+	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: longKey}))(t)
+	socket.sendOutput(0, true)
+	changeCtx, cancelChange := context.WithCancel(ctx)
+	go func() { _ = conn.Invoke(changeCtx, method, request, new(pb.CompactionResponse)) }()
+	testutil.WaitUntil(t, "the request is written", func() bool { return socket.getHeldBytes() > len(longKey) })
+	requestBytes := socket.getHeldBytes()
+	cancelChange()
+	revision := sendLaterCall(ctx, other).Revision
+	socket.sendOutput(requestBytes, true)
+	time.Sleep(1500 * time.Millisecond)
+	socket.sendOutput(socket.getHeldBytes(), false)
+	return testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("last")}))(t).Header.Revision != revision+1
+}
+
+var longKey = append([]byte("prefix/"), make([]byte, 1000)...)
+
+func TestCanceledChangeOfSlowTCPConnectionDoesNotFollowReadOfItsKey(t *testing.T) {
+	t.Parallel()
+	for method, request := range map[string]any{
+		pb.KV_Put_FullMethodName:         &pb.PutRequest{Key: longKey},
+		pb.KV_DeleteRange_FullMethodName: &pb.DeleteRangeRequest{Key: longKey[:len(longKey)-1], RangeEnd: []byte("q")},
+		"/v3lockpb.Lock/Unlock":          &v3lockpb.UnlockRequest{Key: longKey},
+		pb.KV_Txn_FullMethodName:         &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: longKey}}}}},
+	} {
+		t.Run(path.Base(method), func(t *testing.T) {
+			t.Parallel()
+			if runAbandonedChange(t, method, request, func(ctx context.Context, kv pb.KVClient) *pb.ResponseHeader {
+				return testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("prefix/"), RangeEnd: []byte("prefix0")}))(t).Header
+			}) {
+				t.Error("the change was executed after a later read of its key")
+			}
+		})
+	}
+}
+
+func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsWriteOfOtherKey(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if runAbandonedChange(t, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: longKey}, func(ctx context.Context, kv pb.KVClient) *pb.ResponseHeader {
+		return testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("other")}))(t).Header
+	}) {
+		t.Error("the put was executed after a later put")
+	}
+}
+
+// Some of the puts conflict with the reads, and so wait for PINGs, while the others do not.
+func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy("--cores", "2"), newContext(t)
+	conn, other := newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 40 * time.Millisecond}, nil), proxy.NewClient()
+	var streams []grpc.ClientStream
+	for index := range 200 {
+		stream := testutil.RequireResult(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName))(t)
+		testutil.RequireNoError(t, stream.SendMsg(&pb.PutRequest{Key: fmt.Append(nil, index%20)}))
+		testutil.RequireResult(other.Get(ctx, fmt.Sprint(index%7)))(t)
+		streams = append(streams, stream)
+		time.Sleep(3 * time.Millisecond)
+	}
+	for index, stream := range streams {
+		var response pb.PutResponse
+		if testutil.RequireNoError(t, stream.RecvMsg(&response)); response.Header.Revision != int64(index+2) {
+			t.Fatalf("put %d has revision %d, expected %d", index, response.Header.Revision, index+2)
+		}
+	}
+}
+
+// More than the limit of the waiting writes arrives during the first PINGs of a connection.
+func TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients(t *testing.T) {
+	testutil.ExpectFailure(t)
+	const clientCount = 600
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1, Environment: []string{"GOMEMLIMIT=205MiB"}}).StartProxy(), newContext(t)
+	var writers errgroup.Group
+	for index := range clientCount {
+		distant := pb.NewKVClient(newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 400 * time.Millisecond}, nil))
+		writers.Go(func() error {
+			_, err := distant.Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 60_000)})
+			return err
+		})
+		time.Sleep(time.Second / clientCount)
+	}
+	testutil.RequireNoError(t, writers.Wait())
+}
+
 // PINGs for each write of a distant client would delay all other clients.
 func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	t.Parallel()
@@ -80,8 +171,7 @@ func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	cluster.WaitForKeyCount(t, c.NewClient(), "second", 1)
 }
 
-func TestKnownIssueFirstWritesOfDistantClientsDelayOthers(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestFirstWritesOfDistantClientsDelayNoOther(t *testing.T) {
 	t.Parallel()
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
 	local, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 60_000)}
