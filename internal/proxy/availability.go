@@ -139,7 +139,7 @@ func (p *Proxy) failCalls(flushQueue *rpc.FlushQueue) {
 // waitForLink returns any open link, which the caller must release.
 func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 	for ; ; time.Sleep(retryDelay) {
-		if l := p.acquireActiveLink(int(uint16(info.GetConnectionID()))); l != nil {
+		if l := p.acquireBulkLink(int(uint16(info.GetConnectionID()))); l != nil {
 			return l, nil
 		}
 		if err := p.checkAvailability(rpc.RequiresLeader(info)); err != nil {

@@ -34,7 +34,7 @@ var probeMethod = rpc.NewMethod(wire.ProbeMethod)
 // to a connection, so only a link of their own keeps renewals and probes from waiting behind a backlog.
 type upstreamLinks struct {
 	control *link
-	// data has one link for each poller.
+	// data has one link for each poller, and then a second one for each, which carries the large responses of reads.
 	data []*link
 	// movedProbeTime is the start of the latest probe during which the routing moved the calls.
 	movedProbeTime time.Duration
@@ -77,8 +77,8 @@ func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstr
 		return nil, 0, err
 	}
 	links := &upstreamLinks{control: control}
-	for attemptCount := 0; len(links.data) < p.options.CoreCount; {
-		l, _, err := p.connectLink(ctx, target, len(links.data))
+	for attemptCount := 0; len(links.data) < 2*p.options.CoreCount; {
+		l, _, err := p.connectLink(ctx, target, len(links.data)%p.options.CoreCount)
 		if err != nil {
 			links.releaseLinks(false)
 			return nil, 0, err

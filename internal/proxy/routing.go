@@ -154,7 +154,12 @@ func (p *Proxy) getWriteLink(links *upstreamLinks) *link {
 
 // acquireActiveLink returns a link that the caller must release, or nil.
 func (p *Proxy) acquireActiveLink(pollerIndex int) *link {
-	return p.routing.active.Load().getDataLink(pollerIndex).acquireReference()
+	return p.routing.active.Load().getDataLink(pollerIndex % p.options.CoreCount).acquireReference()
+}
+
+// acquireBulkLink is acquireActiveLink for a response that no window limits. All later responses of its connection wait behind it.
+func (p *Proxy) acquireBulkLink(pollerIndex int) *link {
+	return p.routing.active.Load().getDataLink(p.options.CoreCount + pollerIndex%p.options.CoreCount).acquireReference()
 }
 
 // Connect implements route.Network.

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/flow"
@@ -94,6 +96,8 @@ func (c *forwardedCall) prepareStream(flushQueue *rpc.FlushQueue) (l *link, head
 			c.failAttempt(flushQueue, outcome.ErrResponseLost)
 			return nil, nil
 		}
+	case c.method.kind.IsRead() || c.method.path == pb.KV_RangeStream_FullMethodName || c.method.path == pb.Maintenance_Snapshot_FullMethodName:
+		l = c.proxy.acquireBulkLink(flushQueue.GetShardIndex())
 	default:
 		l = c.proxy.acquireActiveLink(flushQueue.GetShardIndex())
 	}

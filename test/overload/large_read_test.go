@@ -64,9 +64,7 @@ func TestLargeReadsThroughProxiesKeepGoodputOnNarrowLink(t *testing.T) {
 	}
 }
 
-// A proxy with one core has one upstream connection, in which the response of a write follows the large responses before it.
-func TestKnownIssueLargeReadsOnNarrowLinkStarveWritesOfProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestLargeReadsOnNarrowLinkStarveNoWriteOfProxy(t *testing.T) {
 	t.Parallel()
 	const readerCount, valueBytes, linkBytesPerSecond, putRate = 8, 500_000, 100_000, 5
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
