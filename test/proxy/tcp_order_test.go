@@ -143,12 +143,17 @@ func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
 func TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients(t *testing.T) {
 	testutil.ExpectFailure(t)
 	const clientCount = 600
-	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1, Environment: []string{"GOMEMLIMIT=205MiB"}}).StartProxy(), newContext(t)
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	proxy.Kill()
+	proxy.Environment = append(proxy.Environment, "GOMEMLIMIT=205MiB")
+	proxy.Start()
+	proxy.WaitUntilReady()
 	var writers errgroup.Group
 	for index := range clientCount {
-		distant := pb.NewKVClient(newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 400 * time.Millisecond}, nil))
+		conn := newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 400 * time.Millisecond}, nil)
 		writers.Go(func() error {
-			_, err := distant.Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 60_000)})
+			defer conn.Close()
+			_, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 60_000)})
 			return err
 		})
 		time.Sleep(time.Second / clientCount)
@@ -171,16 +176,17 @@ func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	cluster.WaitForKeyCount(t, c.NewClient(), "second", 1)
 }
 
+// It measures a latency, so it does not run beside other tests.
 func TestFirstWritesOfDistantClientsDelayNoOther(t *testing.T) {
-	t.Parallel()
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
 	local, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 60_000)}
 	var writers errgroup.Group
 	for range 100 {
 		socket := testutil.RequireResult(net.Dial("tcp", proxy.ClientAddress))(t)
-		distant := pb.NewKVClient(newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil))
+		distant := newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil)
 		writers.Go(func() error {
-			_, err := distant.Put(ctx, put)
+			defer distant.Close()
+			_, err := pb.NewKVClient(distant).Put(ctx, put)
 			return err
 		})
 	}
