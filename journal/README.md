@@ -108,6 +108,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
+| [large-reads-starve-writes](large-reads-starve-writes.md) | Large reads starved a proxy's writes |
 | [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |
@@ -186,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-restart-order](proxy-restart-order.md) | A write of a proxy's former process followed the calls of the next |
 | [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
 | [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
+| [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers, and lost their write order |
 | [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |

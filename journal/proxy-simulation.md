@@ -33,8 +33,8 @@ Three checks were wrong at first. A response may be lost once 1 MiB of later out
 own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 and 3.1 s, with 200 ms per lost frame and several ended sessions.
 Nor does it hold while restores follow each other faster than a proxy accepts a new cluster (3 seeds, up to 3.4 s).
 
-Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
-Separate reads have since got [a window](separate-read-window.md), but `TestKnownIssueLargeReadsOnNarrowLinkStarveWritesOfProxy` still shows it with real processes and responses of 500 KB.
+Separate responses used no window, and shared a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
+Separate reads have since got [a window](separate-read-window.md) and [connections of their own](large-reads-starve-writes.md).
 
 ## The remaining late calls
 
