@@ -88,3 +88,4 @@ A leader of `237f258` records no verification. A member that starts without one 
   So has the replacement after a rollback, on the disk that it had at that entry. A peer that has been cut off since then gets the same bytes from both, so it must count both or neither.
   Counting neither would make every restart of an earlier release need all other voters, and would not close the first case. `TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine` shows it.
 - A connection is checked at its hello only. Closing it at each later verification was rejected, because a unanimous election would lose its own votes.
+  By reading, closing it at a superseded message would add nothing: a leader ignores that process's rejections, and so does not go back to the entries that it lacks.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
@@ -97,6 +99,103 @@ func TestShutdownKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
 	proxy.Stop()
 	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 	requireGrant(t, remaining)
+}
+
+// etcd's concurrency package takes an existing key of its session without a write.
+func TestWithdrawalKeepsKeyThatStockClientHasTaken(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	session := testutil.RequireResult(concurrency.NewSession(client))(t)
+	defer session.Close()
+	for name, acquireLock := range map[string]func() error{
+		"mutex":    func() error { return concurrency.NewMutex(session, "mutex").Lock(t.Context()) },
+		"election": func() error { return concurrency.NewElection(session, "election").Campaign(t.Context(), "") },
+	} {
+		holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		isQueued, isAcquired, isWithdrawn := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		var writeCount atomic.Int64
+		service := lock.Register(grpc.NewServer(), faultyConn{client.ActiveConnection(), func(method string, invoke func() error) error {
+			if method != pb.KV_Txn_FullMethodName {
+				return invoke()
+			}
+			if writeCount.Add(1) == 2 {
+				close(isQueued)
+				<-isAcquired
+				defer close(isWithdrawn)
+			}
+			defer cancel()
+			return invoke()
+		}}, budget.New(1<<20), nil)
+		go func() {
+			_, _ = service.Lock(ctx, &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(session.Lease())})
+		}()
+		<-isQueued
+		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+		testutil.RequireNoError(t, acquireLock())
+		close(isAcquired)
+		<-isWithdrawn
+		service.Shutdown()
+		requireKeyCount(t, t.Context(), client, name+"/", 1)
+	}
+}
+
+// The replica of the canceled call cannot tell a paused process from one that has died, whose key must not stay.
+func TestKnownIssueCanceledCallDeletesKeyOfPausedCall(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, proxy := c.NewClient(), c.StartProxy()
+	holder, leaseID := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), grantLease(t, client)
+	paused := startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
+	proxy.Pause()
+	ctx, cancel := context.WithCancel(t.Context())
+	startWaiter(t, ctx, client, "job", leaseID)
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
+	cancel()
+	time.Sleep(2 * time.Second)
+	proxy.Resume()
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	requireGrant(t, paused)
+}
+
+// A waiting concurrency.Mutex never writes its key again, so it equals one whose process has died.
+func TestKnownIssueCanceledCallDeletesKeyOfConcurrentStockMutex(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	session := testutil.RequireResult(concurrency.NewSession(client))(t)
+	defer session.Close()
+	holder, results := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), make(chan error, 1)
+	go func() { results <- concurrency.NewMutex(session, "job").Lock(t.Context()) }()
+	cluster.WaitForKeyCount(t, client, "job/", 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	startWaiter(t, ctx, client, "job", int64(session.Lease()))
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", session.Lease()), 2)
+	cancel()
+	time.Sleep(200 * time.Millisecond)
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	testutil.RequireNoError(t, <-results)
+	time.Sleep(2 * time.Second)
+	requireKeyCount(t, t.Context(), client, "job/", 1)
+}
+
+func TestWithdrawalReplacesRevokedCleanupToken(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	for _, firstErr := range []error{nil, rpctypes.ErrGRPCTimeoutDueToLeaderFail} {
+		var callCount atomic.Int64
+		requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), func(_ string, invoke func() error) error {
+			switch callNumber := callCount.Add(1); {
+			case callNumber == 1:
+				return cmp.Or(invoke(), firstErr)
+			case callNumber <= 5:
+				return rpctypes.ErrGRPCInvalidAuthToken
+			}
+			return invoke()
+		})
+	}
 }
 
 func TestFreeLockWithLostOutcomeIsReleased(t *testing.T) {

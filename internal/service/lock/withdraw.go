@@ -103,12 +103,20 @@ func (s *Service) deleteWithoutAccess(ctx context.Context, version *mvccpb.KeyVa
 	if s.issueCleanupToken == nil {
 		return s.conn.Invoke(ctx, wire.WithdrawKeyMethod, version, &emptypb.Empty{})
 	}
-	return s.deleteVersion(s.newCleanupContext(ctx), version)
+	return s.sendWithCleanupToken(ctx, func(ctx context.Context) error { return s.deleteVersion(ctx, version) })
 }
 
-// newCleanupContext replaces the caller's credentials, whose certificate may be revoked too. It needs issueCleanupToken.
-func (s *Service) newCleanupContext(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(rpc.WithCallInfo(ctx, rpc.NewCallInfo(nil, nil)), rpctypes.TokenFieldNameGRPC, s.issueCleanupToken())
+// sendWithCleanupToken replaces the caller's credentials, whose certificate may be revoked too. It needs issueCleanupToken.
+// It calls send again with a new token if the signing key has changed meanwhile.
+func (s *Service) sendWithCleanupToken(ctx context.Context, send func(context.Context) error) error {
+	for {
+		err := send(metadata.AppendToOutgoingContext(rpc.WithCallInfo(ctx, rpc.NewCallInfo(nil, nil)), rpctypes.TokenFieldNameGRPC, s.issueCleanupToken()))
+		// A command that was proposed while auth was disabled has no user.
+		isTokenOutdated := errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)
+		if !isTokenOutdated || !clock.SleepUnlessDone(s.stoppedCtx, retryInterval) {
+			return err
+		}
+	}
 }
 
 // withdrawCreatedKey deletes the key if its only write is that of c, whose outcome is lost and whose caller may no longer read it.
@@ -116,7 +124,11 @@ func (s *Service) withdrawCreatedKey(ctx context.Context, c *contender) error {
 	if s.issueCleanupToken == nil {
 		return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, Value: c.creatorSecret})
 	}
-	if _, err := s.findKey(s.newCleanupContext(ctx), c); err != nil || c.header == nil {
+	err := s.sendWithCleanupToken(ctx, func(ctx context.Context) error {
+		_, err := s.findKey(ctx, c)
+		return err
+	})
+	if err != nil || c.header == nil {
 		return err
 	}
 	return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision})

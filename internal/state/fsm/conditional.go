@@ -91,8 +91,11 @@ func (m *Machine) applyConditionalWrite(c *command) error {
 
 // planConditionalWrite returns the kind of the operation that the condition selects, or 0 for none.
 func (e *executor) planConditionalWrite(c *command, key []byte) (wire.OperationKind, error) {
-	current, _ := e.transaction.Get(key)
 	compare := wire.Compare{Target: pb.Compare_CompareTarget(c.condition.target), Result: pb.Compare_CompareResult(c.condition.result), Number: c.condition.number}
+	if c.kind == KindPut && c.condition.readsOnFailure {
+		e.adoptContender(&compare, &c.put)
+	}
+	current, _ := e.transaction.Get(key)
 	switch isSuccess := e.chargeCost(keyCompareCost) && matchesCompare(&compare, &current); {
 	case isSuccess && c.kind == KindPut:
 		return wire.OperationPut, e.preparePut(&c.put)

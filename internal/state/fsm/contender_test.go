@@ -126,6 +126,27 @@ func TestCompactionBetweenPassesKeepsMovedContenderInResponse(t *testing.T) {
 	}
 }
 
+func TestFailedCreationRewritesOnlyKeyOfLockService(t *testing.T) {
+	for version, expectedWriteCount := range map[Version]int64{Version3: 0, Version4: 1} {
+		m := newVersion3Machine(t)
+		m.RaiseVersion(version)
+		m.createContender(1, 0xa1)
+		m.putWithLeases("n/2", 2)
+		m.createContender(3, 0xa1)
+		expectedRevision := m.store.GetRevision() + expectedWriteCount
+		for key, leaseID := range map[string]int64{"n/1": 1, "n/2": 2, "n/3": 4} {
+			txn := buildTxn(buildPut(key, leaseID))
+			txn.Compare = []*pb.Compare{{Key: []byte(key), Target: pb.Compare_CREATE}}
+			txn.Failure = buildTxn(&pb.RangeRequest{Key: []byte(key)}).Success
+			m.applyRequest(txn)
+			m.applyRequest(txn)
+		}
+		if revision := m.store.GetRevision(); revision != expectedRevision {
+			t.Errorf("at cluster version %d the revision is %d, expected %d", version, revision, expectedRevision)
+		}
+	}
+}
+
 func TestMemberRemovalDeletesRewrittenKeyUnlessAdopted(t *testing.T) {
 	const removedID, otherID = 0xa1, 0xa2
 	m := newNewestMachine(t)

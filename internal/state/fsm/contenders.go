@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"quorate/internal/kv"
+	"quorate/internal/wire"
 )
 
 // collectLeasedKeys returns the current keys with a lease that isSelected accepts, in key order. The caller holds leaseMutex.
@@ -73,4 +76,27 @@ func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 		transaction.PutRetainedContender(contender)
 	}
 	transaction.Commit()
+}
+
+// adoptContender precedes a permitted transaction that executes put if compare holds, and otherwise reads its key. With that, etcd's concurrency
+// package takes the existing key of its lease. If a Lock or Campaign call owns the key, it is written again, so that the call cannot withdraw it.
+func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
+	if compare.Target != pb.Compare_CREATE || compare.Result != pb.Compare_EQUAL || compare.Number != 0 || put.Lease == 0 {
+		return
+	}
+	// No key has a kv.CreatorID before Version4.
+	if current, _ := e.transaction.Get(put.Key); current.CreatorID != 0 && current.Lease == put.Lease {
+		e.executePut(&wire.PutRequest{Key: put.Key, Value: current.Value, Lease: put.Lease})
+		e.transaction.Commit()
+		e.transaction = e.machine.store.Begin()
+	}
+}
+
+// isPutOrRead reports whether request compares one key, and starts its branches with a put and a plain read of that key.
+func isPutOrRead(request *wire.TxnRequest) bool {
+	if len(request.Compares) != 1 || len(request.Success) == 0 || len(request.Failure) == 0 {
+		return false
+	}
+	key := request.Compares[0].Key
+	return request.Success[0].Kind == wire.OperationPut && bytes.Equal(request.Success[0].Put.Key, key) && isPlainRead(&request.Failure[0], key)
 }

@@ -32,6 +32,10 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 	if !e.access.IsRoot() && !e.isTxnPermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
+	if e.transaction != nil && isPutOrRead(request) {
+		e.adoptContender(&request.Compares[0], &request.Success[0].Put)
+		source = e.transaction
+	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
 	e.plan.isOpen = e.transaction != nil && e.machine.GetVersion() >= Version4
 	err := e.planTxn(source, request)
