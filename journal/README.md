@@ -201,6 +201,8 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
+| [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
+| [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
 | [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
