@@ -134,6 +134,14 @@ func (l *Lock) GetLease() clientv3.LeaseID {
 	return l.session.GetLease()
 }
 
+// DeferRevocation keeps the Client from revoking the lease before Unlock, unless the lock is broken. It is for
+// a caller that renews the lease itself if its work outlasts Context, and must precede the end of Context.
+func (l *Lock) DeferRevocation() {
+	if l.forbidLeaseReuse(); l.leaseState.Load() != leaseReused {
+		l.session.isRevocationDeferred.Store(true)
+	}
+}
+
 func (l *Lock) forbidLeaseReuse() { l.leaseState.CompareAndSwap(leaseReusable, leaseNeedsRevocation) }
 
 // Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or ErrClusterChanged.

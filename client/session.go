@@ -40,6 +40,8 @@ type Session struct {
 	// releaseCtx ends when the owner has declared its work stopped. The end of ctx only tells the work to stop.
 	releaseCtx context.Context
 	release    context.CancelFunc
+	// isRevocationDeferred makes the revocation wait for releaseCtx beyond the TTL.
+	isRevocationDeferred atomic.Bool
 	// renewals is nil or open. It and needsOwnStream belong to the goroutine of maintainLease.
 	renewals *subscription
 	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
@@ -161,6 +163,9 @@ func (s *Session) maintainLease() {
 }
 
 func (s *Session) releaseKeys(ctx context.Context) (err error) {
+	if s.isRevocationDeferred.Load() {
+		<-s.releaseCtx.Done()
+	}
 	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
 		sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
 		err = s.client.connection.sendRequest(ctx, true, s.sendRevocation)

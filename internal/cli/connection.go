@@ -118,9 +118,14 @@ func (o *connectionOptions) openLibraryClient(ttl time.Duration) (*client.Client
 	if err := o.prepareConnection(); err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{
+	return client.New(o.buildLibraryConfig(ttl))
+}
+
+// buildLibraryConfig must follow prepareConnection.
+func (o *connectionOptions) buildLibraryConfig(ttl time.Duration) client.Config {
+	return client.Config{
 		Endpoints: []string{o.endpoints}, CAFile: o.caFile, CertFile: o.certFile, KeyFile: o.keyFile, Username: o.user, Password: o.password, TTL: ttl,
-	})
+	}
 }
 
 // runWithLibraryClient is runWithClient for the result of openLibraryClient. All requests of command go to one cluster.

@@ -63,7 +63,7 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	} else if err != nil {
 		return fmt.Errorf("command not started: %w", err)
 	}
-	supervisor, err := startSupervisor(holder, environment, commandLine)
+	supervisor, err := startSupervisor(holder, o.buildLibraryConfig(o.ttl), environment, commandLine)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}

@@ -114,6 +114,17 @@ func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescend
 	return len(targetIDs) > 0
 }
 
+// isSignalDenied reports whether a descendant belongs to another user.
+func (d *descendantSet) isSignalDenied() bool {
+	d.scanProcesses()
+	for processID, record := range d.processes {
+		if record.isDescendant && errors.Is(syscall.Kill(processID, 0), syscall.EPERM) {
+			return true
+		}
+	}
+	return false
+}
+
 // groupBindings holds a pipe for each process group that gets SIGKILL from the kernel when this process ends,
 // for the case that `lock` and its guard are killed together. Closing one end of a pipe signals the owner of the other.
 type groupBindings map[int][2]int

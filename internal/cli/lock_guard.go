@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"os/exec"
@@ -59,8 +62,12 @@ func runGuard(command *cobra.Command, arguments []string) error {
 	signal.Notify(make(chan os.Signal, 1), listTerminationSignals()...)
 	schedulePipe, scheduleErr := openInheritedPipe(arguments[0])
 	reportPipe, reportErr := openInheritedPipe(arguments[1])
+	var description lockDescription
 	var schedule guardSchedule
-	if err := errors.Join(scheduleErr, reportErr, binary.Read(schedulePipe, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
+	scheduleReader := bufio.NewReader(schedulePipe)
+	descriptionLine, descriptionErr := scheduleReader.ReadBytes('\n')
+	if err := errors.Join(scheduleErr, reportErr, descriptionErr, json.Unmarshal(descriptionLine, &description),
+		binary.Read(scheduleReader, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
 	// Either process may have been paused since `lock` confirmed the lock.
@@ -76,11 +83,12 @@ func runGuard(command *cobra.Command, arguments []string) error {
 		return reportFailure(command, exitCommandNotFound, "%v", err)
 	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
+	g.retainer.lockDescription = description
 	g.descendants.groupIDs[g.commandID] = struct{}{}
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
-	return g.enforceSchedules(schedule, readMessages[guardSchedule](schedulePipe))
+	return g.enforceSchedules(schedule, readMessages[guardSchedule](scheduleReader))
 }
 
 type guard struct {
@@ -89,6 +97,7 @@ type guard struct {
 	reportPipe  *os.File
 	descendants *descendantSet
 	bindings    groupBindings
+	retainer    lockRetainer
 }
 
 // enforceSchedules returns the command's exit code when it has no descendant left.
@@ -131,6 +140,7 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 			g.bindings.bindDescendants(g.descendants)
 			bindTime = now + groupBindInterval
 		}
+		g.retainer.checkDescendants(g.descendants, schedule)
 	}
 }
 
@@ -164,7 +174,7 @@ func writeMessage(pipe *os.File, message any) {
 }
 
 // readMessages returns a channel that is closed when the other process has ended.
-func readMessages[Message any](pipe *os.File) <-chan Message {
+func readMessages[Message any](pipe io.Reader) <-chan Message {
 	messages := make(chan Message)
 	go func() {
 		defer close(messages)

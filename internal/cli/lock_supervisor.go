@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -20,7 +21,7 @@ import (
 // scheduleInterval is how often the guard learns of renewals. It is well below the shortest TTL.
 const scheduleInterval = 100 * time.Millisecond
 
-// killTimeout bounds the wait for killed processes after the lock is lost. One of another user never ends.
+// killTimeout bounds the wait for killed processes once the lock cannot be retained. One of another user never ends.
 const killTimeout = 10 * time.Second
 
 var errUnkillable = errors.New("a process of the command cannot be killed")
@@ -30,6 +31,7 @@ type supervisor struct {
 	holder   *client.Lock
 	job      *jobControl
 	schedule guardSchedule
+	retainer lockRetainer
 
 	guardID int
 	// guardStartTime is in clock ticks.
@@ -43,9 +45,13 @@ type supervisor struct {
 }
 
 // startSupervisor starts commandLine as the child of a guard process.
-func startSupervisor(holder *client.Lock, environment, commandLine []string) (*supervisor, error) {
+func startSupervisor(holder *client.Lock, config client.Config, environment, commandLine []string) (*supervisor, error) {
 	s := &supervisor{holder: holder, job: openJobControl()}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
+	s.retainer.lockDescription = lockDescription{
+		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
+	}
+	holder.DeferRevocation()
 	scheduleEnd, schedulePipe, scheduleErr := os.Pipe()
 	reportPipe, reportEnd, reportErr := os.Pipe()
 	if err := errors.Join(scheduleErr, reportErr, adoptOrphans()); err != nil {
@@ -73,6 +79,10 @@ func startSupervisor(holder *client.Lock, environment, commandLine []string) (*s
 		return nil, err
 	}
 	s.guardID = guard.Process.Pid
+	// Unlike an argument or a variable, the pipe does not show the password in /proc.
+	if err := json.NewEncoder(schedulePipe).Encode(s.retainer.lockDescription); err != nil {
+		return nil, err
+	}
 	process, err := procfs.NewProc(s.guardID)
 	if err != nil {
 		return nil, err
@@ -117,7 +127,10 @@ func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError
 		if isOrphaned := hasGuardEnded && reports == nil; !isFinished && (isOrphaned || s.isLost && now >= s.schedule.KillTime) {
 			killLimiter.Do(func() { isFinished = !descendants.sendSignals(syscall.SIGKILL) && isOrphaned })
 		}
-		if s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout {
+		if !isFinished {
+			s.retainer.checkDescendants(descendants, s.schedule)
+		}
+		if !isFinished && s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout && !s.retainer.isRenewing.Load() {
 			return 0, fmt.Errorf("%w: %w", errUnkillable, s.getLossCause())
 		}
 	}

@@ -1,10 +1,10 @@
 package clients
 
 import (
-	"os"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -29,19 +29,11 @@ func TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard(t *testing.T) {
 	requireEndBeforeNextHolder(t, c, waitForProcessIDs(t, holder)[0])
 }
 
-func TestKnownIssueDescendantOfOtherUserSurvivesLostLock(t *testing.T) {
+func TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("a process of another user needs root")
-	}
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	holder := cluster.NewProcess(t, "lock", "lock", "job", "--ttl", "3s", "--endpoints", c.GetEndpoints()[0], "--",
-		"setpriv", "--reuid", "65534", "sh", "-c", "echo $$ started; exec sleep 90")
-	// Without this capability, root is like a user whose command runs sudo.
-	holder.CommandPrefix = []string{"setpriv", "--bounding-set", "-kill"}
-	holder.Start()
-	workerID := waitForProcessIDs(t, holder)[0]
-	holder.Pause()
-	requireEndBeforeNextHolder(t, c, workerID)
+	f := newOtherUserFixture(t, 3*time.Second)
+	testutil.RequireNoError(t, syscall.Kill(f.guardID, syscall.SIGKILL))
+	f.holder.SendSignal(syscall.SIGKILL)
+	requireEndBeforeNextHolder(t, f.Cluster, f.worker.Pid)
 }

@@ -21,6 +21,7 @@ func TestGuardStartsNoCommandAfterItsScheduleHasPassed(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		reportPipe, reportEnd, err := os.Pipe()
 		testutil.RequireNoError(t, err)
+		testutil.RequireResult(schedulePipe.WriteString("{}\n"))(t)
 		endTime := clock.ReadBootTime() + remainingTime
 		testutil.RequireNoError(t, binary.Write(schedulePipe, binary.NativeEndian, struct {
 			TerminateTime, KillTime, GracePeriod time.Duration
