@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -24,6 +26,8 @@ type Cache struct {
 	key, rangeEnd string
 	// cluster is the one whose revision the cache shows.
 	cluster *cluster
+	// listedLink was the current link at the start of the last listing.
+	listedLink *link
 
 	mutex    sync.RWMutex
 	values   map[string]string
@@ -110,6 +114,7 @@ func (c *Cache) followChanges(ctx context.Context) {
 		if err == nil {
 			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true, overlapsRevision: true}
 			w.observedRevision, w.waitsAtWatchLimit = c.revision, true
+			w.verifier, w.verifiedLink = c, c.listedLink
 			w.handleEvents = func(events []*mvccpb.Event) bool {
 				c.applyEvents(events, w.revision)
 				return false
@@ -166,18 +171,11 @@ func (c *Cache) listKeys(ctx context.Context) error {
 		return err
 	}
 	c.cluster, ctx = source, source.bindContext(ctx)
-	values, startTime := map[string]string{}, readClock()
-	var revision int64
-	for key, hasMore := c.key, true; hasMore; {
-		response, err := c.client.Get(ctx, key, clientv3.WithRange(c.rangeEnd), clientv3.WithRev(revision), clientv3.WithLimit(cachePageKeyCount))
-		if err != nil {
-			return err
-		}
-		for _, keyValue := range response.Kvs {
-			values[string(keyValue.Key)] = string(keyValue.Value)
-			key = string(keyValue.Key) + "\x00"
-		}
-		revision, hasMore = cmp.Or(revision, response.Header.Revision), response.More
+	c.listedLink = c.client.connection.selector.current.Load()
+	startTime := readClock()
+	values, revision, err := c.readValues(ctx, c.client.rawKV, 0)
+	if err != nil {
+		return clientv3.ContextError(ctx, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -186,6 +184,44 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	}
 	c.values, c.revision, c.currentUntil, c.samples, c.err = values, revision, startTime+maxCacheLag, nil, nil
 	return nil
+}
+
+// readValues reads the prefix at revision, or at the current one for 0, and returns the revision that it has read.
+func (c *Cache) readValues(ctx context.Context, kv etcdserverpb.KVClient, revision int64) (map[string]string, int64, error) {
+	values, request := map[string]string{}, &etcdserverpb.RangeRequest{Key: []byte(c.key), RangeEnd: []byte(c.rangeEnd), Revision: revision}
+	revision, err := readPages(ctx, kv, request, func(keyValue *mvccpb.KeyValue) { values[string(keyValue.Key)] = string(keyValue.Value) })
+	return values, revision, err
+}
+
+// readPages passes the keys of request at one revision to handleKey, and returns that revision. It modifies request.
+func readPages(ctx context.Context, kv etcdserverpb.KVClient, request *etcdserverpb.RangeRequest, handleKey func(*mvccpb.KeyValue)) (int64, error) {
+	for request.Limit = cachePageKeyCount; ; {
+		response, err := kv.Range(ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		for _, keyValue := range response.Kvs {
+			handleKey(keyValue)
+			request.Key = []byte(string(keyValue.Key) + "\x00")
+		}
+		if request.Revision = cmp.Or(request.Revision, response.Header.Revision); !response.More {
+			return request.Revision, nil
+		}
+	}
+}
+
+// recordBaseline does nothing, because the listing is the baseline.
+func (*Cache) recordBaseline(context.Context, *link, *watcher) error { return nil }
+
+func (c *Cache) verifyHistory(ctx context.Context, kv etcdserverpb.KVClient, _ *watcher) error {
+	values, _, err := c.readValues(ctx, kv, c.revision)
+	if err == nil && !maps.Equal(c.values, values) {
+		return errHistoryChanged
+	}
+	if hasStatus(err, rpctypes.ErrGRPCCompacted) {
+		return rpctypes.ErrCompacted
+	}
+	return err
 }
 
 func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {

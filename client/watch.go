@@ -44,6 +44,9 @@ type watcher struct {
 	overlapsRevision bool
 	// waitsAtWatchLimit is for a cache, whose status shows that it is not current.
 	waitsAtWatchLimit bool
+	// verifier is set with needsProgress. It checks every stream except a first one on verifiedLink.
+	verifier     historyVerifier
+	verifiedLink *link
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
 }
@@ -53,8 +56,10 @@ type watcher struct {
 // the first error of handleEvents, the cause of ctx's end, rpctypes.ErrCompacted, ErrClusterChanged, or a server's refusal, as at its limit of watches.
 func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func(events []*mvccpb.Event, reachedRevision int64) error) error {
 	var handlerErr error
-	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true}
+	summary := &rangeSummary{}
+	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true, verifier: summary}
 	w.handleEvents = func(events []*mvccpb.Event) bool {
+		summary.recordEvents(events)
 		handlerErr = handleEvents(events, w.revision)
 		return handlerErr != nil
 	}
@@ -96,6 +101,7 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		})
 		followLink()
 		stopFollowingLink()
+		w.verifiedLink = nil
 		// Without progress notices, a stream may rightly get no response.
 		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
 		if !w.waitsAtWatchLimit && outcome.IsWatchLimit(err) {
@@ -142,6 +148,26 @@ func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision 
 	return checkRevision(response.Header.Revision, w.observedRevision)
 }
 
+// detectChangedHistory detects a restore of etcd whose revision has caught up with w.revision.
+func (w *watcher) detectChangedHistory(ctx context.Context, l *link) error {
+	if w.verifier == nil || l == w.verifiedLink {
+		return nil
+	}
+	if canKeepID, err := l.canRestoreKeepID(ctx); !canKeepID {
+		return err
+	}
+	err := w.verifier.verifyHistory(ctx, etcdserverpb.NewKVClient(l), w)
+	if hasStatus(err, rpctypes.ErrGRPCFutureRev) {
+		return errHistoryChanged
+	}
+	return err
+}
+
+// buildRangeRequest returns a read of the watched range at w.revision. Revision 1 is that of an empty store.
+func (w *watcher) buildRangeRequest() *etcdserverpb.RangeRequest {
+	return &etcdserverpb.RangeRequest{Key: []byte(cmp.Or(string(w.key), "\x00")), RangeEnd: w.rangeEnd, Revision: max(w.revision, 1)}
+}
+
 // checkRevision takes the revision of a linearizable read, and one that was observed before it. A restore of etcd can keep the cluster ID.
 func checkRevision(readRevision, observedRevision int64) error {
 	if readRevision < observedRevision {
@@ -171,6 +197,17 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 			if err := w.detectRollback(ctx, l, response.GetHeader().GetRevision()); err != nil {
 				return err
 			}
+			if err := w.detectChangedHistory(ctx, l); err != nil {
+				return err
+			}
+			w.verifiedLink = l
+		}
+		if w.verifier != nil && response.GetHeader().GetRevision() >= w.revision {
+			if err := w.verifier.recordBaseline(ctx, l, w); err != nil {
+				return err
+			}
+		}
+		if !isCreated {
 			isCreated = response.Created
 			continue
 		}

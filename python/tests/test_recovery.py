@@ -1,6 +1,7 @@
 """Recovery of watches after a compaction or a restore."""
 
 import itertools
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,6 +67,35 @@ def test_cache_reloads_after_etcd_revision_decreases(deployment: Deployment) -> 
         # Equal flags give an equal cluster ID.
         deployment.start_program(f"{command_line} --data-dir second")
         wait_until(lambda: cache.get_value("config/mode") is None and cache.get_status().is_current)
+
+
+def test_cache_reloads_after_etcd_restore_at_higher_revision(deployment: Deployment) -> None:
+    peer_url = f"http://{find_free_address()}"
+
+    def start_etcd(data_directory: str, address: str) -> subprocess.Popen[bytes]:
+        peer_flags = f"--listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url} --initial-cluster default={peer_url}"
+        client_flags = f"--listen-client-urls http://{address} --advertise-client-urls http://{address}"
+        return deployment.start_program(f"etcd --unsafe-no-fsync --data-dir {data_directory} {client_flags} {peer_flags}")
+
+    etcd = start_etcd("restored", other_address := find_free_address())
+    with quorate.Client(other_address, request_timeout=TIMEOUT) as client:
+        client.put_key("config/mode", "restored")
+        client.put_key("config/last", "1")
+    etcd.terminate()
+    etcd.wait()
+    etcd = start_etcd("former", deployment.address)
+    with quorate.Client(deployment.address, request_timeout=TIMEOUT) as client:
+        client.put_key("config/mode", "lost")
+        cache = client.open_cache("config/")
+        etcd.kill()
+        etcd.wait()
+        start_etcd("restored", deployment.address)
+        wait_until(lambda: cache.get_value("config/last"))
+        assert cache.get_value("config/mode") == b"restored"
+
+
+def test_only_restore_of_etcd_can_keep_cluster_id(client: quorate.Client, request: pytest.FixtureRequest) -> None:
+    assert client._connection.selector.current.can_restore_keep_id(client._context) == request.node.name.endswith("[etcd]")
 
 
 def test_locks_at_watch_limit(deployment: Deployment) -> None:

@@ -27,6 +27,7 @@ class StreamServer:
             "Watch": grpc.stream_stream_rpc_method_handler(self._answer_watch, pb.WatchRequest.FromString),
         }
         services = [grpc.method_handlers_generic_handler("etcdserverpb." + name, methods) for name in ("KV", "Auth", "Watch")]
+        services.append(grpc.method_handlers_generic_handler("quorate.v1.Proxy", {"Probe": methods["AuthStatus"]}))
         server = grpc.server(futures.ThreadPoolExecutor(32), services)
         self.address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         server.start()

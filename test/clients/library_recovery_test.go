@@ -238,11 +238,6 @@ func TestLibraryDetectsRestoreByLowerRevision(t *testing.T) {
 	requireRestoreIsDetected(t, 3, cluster.Timeout)
 }
 
-func TestKnownIssueEtcdRestoreWithSameIDAndHigherRevisionIsUndetected(t *testing.T) {
-	testutil.ExpectFailure(t)
-	requireRestoreIsDetected(t, 101, 5*time.Second)
-}
-
 // futureWatchServer is at revision 1. Its first stream repeats the requested revision in `created`, as a replica does, and ends.
 // Later ones report revision 1 there, as etcd and 0f4185e do, and then reach the requested revision.
 type futureWatchServer struct {

@@ -51,10 +51,10 @@ class Connection:
     def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
-    def read_pages(self, context: Context, key: bytes, range_end: bytes) -> tuple[list[pb.KeyValue], int]:
-        """Return the keys of a range at one revision, and that revision."""
+    def read_pages(self, context: Context, key: bytes, range_end: bytes, revision: int = 0) -> tuple[list[pb.KeyValue], int]:
+        """Return the keys of a range at revision, or at the current one for 0, and the revision that was read."""
         key_values: list[pb.KeyValue] = []
-        request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
+        request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT, revision=revision)
         while True:
             page = self.read_range(context, request)
             key_values += page.key_values

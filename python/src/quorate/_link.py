@@ -13,11 +13,13 @@ from google.protobuf.message import Message
 
 from . import _etcd_pb2 as pb
 from ._context import Context
-from ._outcome import build_refusal, is_definite, is_other_cluster
+from ._outcome import build_refusal, is_definite, is_other_cluster, is_transient
 from ._resolver import Resolver
 from .errors import RequestError
 
 RANGE_METHOD = "/etcdserverpb.KV/Range"
+# It exists in replicas and proxies of every release, and needs no user.
+_QUORATE_PROBE_METHOD = "/quorate.v1.Proxy/Probe"
 
 Response = TypeVar("Response", pb.HeaderResponse, pb.RangeResponse, pb.TxnResponse, pb.LeaseResponse, pb.LoginResponse, pb.WatchResponse)
 Metadata = Sequence[tuple[str, str]]
@@ -50,6 +52,8 @@ class Cluster:
         self.id = 0
         #: It is None before a login, and empty while auth is disabled.
         self.token: str | None = None
+        #: It is None until a cache has needed it.
+        self.is_quorate: bool | None = None
 
     def accept_id(self, cluster_id: int) -> bool:
         self.id = self.id or cluster_id
@@ -126,6 +130,19 @@ class Link:
             for response in call:
                 self._check_cluster_id(response.header)
                 yield response
+
+    def can_restore_keep_id(self, context: Context) -> bool:
+        """Return whether a restore can keep the cluster ID. That of a Quorate cluster never does."""
+        if self.cluster.is_quorate is None:
+            try:
+                with self._track_call(context, lambda: self._channel.unary_unary(_QUORATE_PROBE_METHOD).future(b"")) as call:
+                    call.result()
+                self.cluster.is_quorate = True
+            except RequestError as error:
+                if is_transient(error):
+                    raise
+                self.cluster.is_quorate = False
+        return not self.cluster.is_quorate
 
     def start_probe(self, timeout: float) -> Future[RequestError | None]:
         """Start a call that needs a read barrier and no token. Its result is None if the server answers.

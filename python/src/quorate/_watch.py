@@ -25,6 +25,9 @@ class Watcher:
     range_end: bytes = b""
     #: Request a progress notice at every PROGRESS_INTERVAL, and look for another link if it is late.
     needs_progress: bool = False
+    #: It raises if the handled changes contradict the store. On etcd, it checks every stream except a first one on verified_link.
+    verify_history: Callable[[Context], None] | None = None
+    verified_link: Link | None = None
     #: Set once read_revision, in any thread, has detected a restore.
     _rollback_message: str = ""
 
@@ -57,7 +60,9 @@ class Watcher:
                         if not is_created:
                             if self.needs_progress and response.header.revision < self.revision:
                                 self.read_revision(context)
-                            is_created = response.created
+                            if self.verify_history and link is not self.verified_link and link.can_restore_keep_id(stream_context):
+                                self.verify_history(context)
+                            is_created, self.verified_link = response.created, link
                             continue
                         if marker in link.restarted_calls:
                             follow_link()
@@ -72,6 +77,7 @@ class Watcher:
                     is_restarted = self.needs_progress and not has_response and error.code == "CANCELLED"
                     raise
                 finally:
+                    self.verified_link = None
                     link.restarted_calls.discard(marker)
             raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
 

@@ -11,7 +11,7 @@ from . import _etcd_pb2 as pb
 from ._connection import MAX_RETRY_DELAY, Connection
 from ._context import Context, limit_timeout, read_clock, start_thread
 from ._watch import PROGRESS_INTERVAL, Watcher
-from .errors import ClosedError, QuorateError
+from .errors import ClosedError, ClusterChangedError, QuorateError
 from .transactions import decode_key, encode_key, encode_prefix
 
 # How long a cache counts as current after the start of a read whose revision it has reached.
@@ -129,7 +129,8 @@ class Cache:
 
     def _list_keys(self, context: Context) -> None:
         """Replace the values, and the watcher of their later changes."""
-        connection, start_time = self._connection.bind_cluster(self._connection.selector.current.cluster), read_clock()
+        link = self._connection.selector.current
+        connection, start_time = self._connection.bind_cluster(link.cluster), read_clock()
         key_values, revision = connection.read_pages(context, self._key, self._range_end)
         values = {stored.key: stored.value for stored in key_values}
         with self._changed:
@@ -137,7 +138,14 @@ class Cache:
                 self._signal_change()
             self._values, self._revision, self._current_until, self._error = values, revision, start_time + _MAX_LAG, None
             self._samples.clear()
-            self._watcher = Watcher(connection, self._key, revision, self._range_end, needs_progress=True)
+            self._watcher = Watcher(
+                connection, self._key, revision, self._range_end, needs_progress=True, verify_history=self._verify_values, verified_link=link
+            )
+
+    def _verify_values(self, context: Context) -> None:
+        key_values, _ = self._watcher.connection.read_pages(context, self._key, self._range_end, self._revision)
+        if {stored.key: stored.value for stored in key_values} != self._values:
+            raise ClusterChangedError("the history of the cached keys has changed, as after a restore of etcd")
 
     def _apply_changes(self, changes: list[pb.KeyValue]) -> bool:
         with self._changed:
