@@ -35,7 +35,6 @@ def test_many_rejected_renewals_end_no_other_session(deployment: Deployment, res
     check_rejected_renewals(deployment, 200, response_delay)
 
 
-@pytest.mark.xfail(reason="known issue: isolated leases are renewed 48 at a time")
 def test_thousands_of_distant_sessions_survive_rejected_renewals(deployment: Deployment) -> None:
     check_rejected_renewals(deployment, 2000, response_delay=0.2)
 

@@ -109,15 +109,31 @@ class Link:
         self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata, delays: Iterator[float]
     ) -> Response:
         """Make one unary call. Take a further element of delays each time that one has passed without the response."""
+        with self.start_call(context, method, request, response_type, metadata) as wait_for_response:
+            return wait_for_response(delays)
+
+    @contextlib.contextmanager
+    def start_call(
+        self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata
+    ) -> Iterator[Callable[[Iterator[float]], Response]]:
+        """Start a call with one request and one response, which needs no thread. Yield the function that waits as call_method does."""
+
+        def wait_for_response(call: grpc.Future, delays: Iterator[float]) -> Response:
+            while True:
+                try:
+                    response: Response = call.result(next(delays))
+                except grpc.FutureTimeoutError:
+                    continue
+                except (grpc.RpcError, grpc.FutureCancelledError):
+                    raise self._convert_error(call) from None
+                self._check_cluster_id(response.header)
+                return response
+
         stub = self._channel.unary_unary
         with self._track_call(
             context, lambda: stub(method, _serialize_message, response_type.FromString).future(request, context.get_timeout(), metadata)
         ) as call:
-            while True:
-                with contextlib.suppress(grpc.FutureTimeoutError):
-                    response: Response = call.result(next(delays))
-                    self._check_cluster_id(response.header)
-                    return response
+            yield lambda delays: wait_for_response(call, delays)
 
     def open_stream(
         self, context: Context, method: str, requests: Iterator[Message], response_type: type[Response], metadata: Metadata

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import math
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from . import _etcd_pb2 as pb
 from ._connection import Connection
@@ -17,8 +16,8 @@ from .errors import LeaseEndedError, LeaseUnconfirmedError, QuorateError, Reques
 
 LEASE_SERVICE = "/etcdserverpb.Lease/"
 _RENEWAL_METHOD = LEASE_SERVICE + "LeaseKeepAlive"
-# The limit of threads that renew isolated leases. At a round trip of 50 ms, they renew 1,000 a second.
-_MAX_WORKER_COUNT = 48
+# The limit of concurrent renewals of isolated leases.
+_MAX_CALL_COUNT = 1000
 
 # The schedule, as fractions of the TTL since the last acknowledged grant or renewal was sent.
 _RENEW_FRACTION = 0.2
@@ -69,10 +68,9 @@ class Renewer:
         self._leases: set[Lease] = set()
         self._poll_interval = math.inf
         self._is_running = False
-        self._isolated_leases: set[Lease] = set()
-        # The isolated leases that no worker has, each with the earliest time of its next attempt.
-        self._isolated_attempts: collections.deque[tuple[Lease, float]] = collections.deque()
-        self._worker_count = 0
+        # The earliest time of the next attempt of each.
+        self._isolated_leases: dict[Lease, float] = {}
+        self._has_worker = False
 
     def add_lease(self, lease: Lease) -> None:
         with self._mutex:
@@ -89,7 +87,8 @@ class Renewer:
 
     def _list_due_leases(self) -> list[Lease]:
         with self._mutex:
-            return [lease for lease in self._leases - self._isolated_leases if lease.get_time_until(_RENEW_FRACTION) <= self._poll_interval]
+            shared_leases = self._leases.difference(self._isolated_leases)
+            return [lease for lease in shared_leases if lease.get_time_until(_RENEW_FRACTION) <= self._poll_interval]
 
     def _monitor_deadlines(self) -> None:
         with Context(self._cluster_context) as context:
@@ -113,41 +112,64 @@ class Renewer:
     def _isolate_leases(self, leases: list[Lease]) -> None:
         """Renew each lease in a call of its own until that succeeds. A rejection ends the stream of all, and names no lease."""
         with self._mutex:
-            self._isolated_leases.update(leases)
-            # Most are healthy, so they precede those that were rejected alone.
-            self._isolated_attempts.extendleft((lease, 0) for lease in leases)
-            for _ in range(min(len(leases), _MAX_WORKER_COUNT - self._worker_count)):
+            self._isolated_leases.update(dict.fromkeys(leases, 0))
+            if not self._has_worker:
                 start_thread(self._renew_isolated_leases)
-                self._worker_count += 1
+                self._has_worker = True
 
     def _renew_isolated_leases(self) -> None:
         while True:
             with self._mutex:
-                if not self._isolated_attempts:
-                    self._worker_count -= 1
+                attempt_times = self._isolated_leases = {
+                    lease: time for lease, time in self._isolated_leases.items() if lease in self._leases
+                }
+                if not attempt_times:
+                    self._has_worker = False
                     return
-                lease, attempt_time = self._isolated_attempts.popleft()
-            needs_retry = lease.context.sleep_unless_ended(attempt_time - read_clock()) and not self._renew_alone(lease)
-            with self._mutex:
-                if needs_retry:
-                    self._isolated_attempts.append((lease, read_clock() + _RETRY_FRACTION * lease.ttl))
-                else:
-                    self._isolated_leases.discard(lease)
+                now = read_clock()
+                # Most are healthy, so they precede those that were rejected alone.
+                due_leases = sorted((lease for lease, time in attempt_times.items() if time <= now), key=attempt_times.__getitem__)
+            if due_leases:
+                self._renew_batch(due_leases[:_MAX_CALL_COUNT])
+            else:
+                self._cluster_context.sleep_unless_ended(self._poll_interval)
 
-    def _renew_alone(self, lease: Lease) -> bool:
-        """Return whether the renewal was answered."""
+    def _renew_batch(self, leases: list[Lease]) -> None:
+        """Renew isolated leases in concurrent calls. Each that is answered returns to the shared stream."""
+        unanswered = dict.fromkeys(leases)
 
-        def send_attempt(link: Link, metadata: Metadata) -> bool:
-            send_time, requests = read_clock(), iter([pb.LeaseRequest(lease_id=lease.id)])
-            with Context(lease.context, link.use_context) as context:
-                for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
-                    lease.record_renewal(response, send_time)
-                    return True
-            return False
+        def send_attempt(link: Link, metadata: Metadata) -> None:
+            send_time, delays, retried_error = read_clock(), self._connection.selector.generate_delays(), None
+            with contextlib.ExitStack() as calls:
+                waiters: dict[Lease, Callable[[Iterator[float]], pb.LeaseResponse]] = {}
+                for lease in unanswered:
+                    context, request = calls.enter_context(Context(lease.context, link.use_context)), pb.LeaseRequest(lease_id=lease.id)
+                    waiters[lease] = calls.enter_context(link.start_call(context, _RENEWAL_METHOD, request, pb.LeaseResponse, metadata))
+                for lease, wait_for_response in waiters.items():
+                    try:
+                        lease.record_renewal(wait_for_response(delays), send_time)
+                    except RequestError as error:
+                        if lease.check_deadline() and (is_transient(error) or error.message in TOKEN_MESSAGES):
+                            retried_error = error
+                            continue
+                        self._postpone_attempt(lease)
+                        retried_error = retried_error or error
+                    else:
+                        with self._mutex:
+                            del self._isolated_leases[lease]
+                    del unanswered[lease]
+            if retried_error:
+                # A rejection too can make the connection log in.
+                raise retried_error
 
         with contextlib.suppress(QuorateError):
-            return self._connection.retry_attempts(lease.context, send_attempt)
-        return False
+            self._connection.retry_attempts(self._cluster_context, send_attempt)
+        for lease in unanswered:
+            self._postpone_attempt(lease)
+
+    def _postpone_attempt(self, lease: Lease) -> None:
+        with self._mutex:
+            self._isolated_leases[lease] = read_clock() + _RETRY_FRACTION * lease.ttl
 
     def _renew_on_stream(self, parent: Context, link: Link, metadata: Metadata) -> None:
         """Keep the stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all calls."""

@@ -139,7 +139,13 @@ class Cache:
             self._values, self._revision, self._current_until, self._error = values, revision, start_time + _MAX_LAG, None
             self._samples.clear()
             self._watcher = Watcher(
-                connection, self._key, revision, self._range_end, needs_progress=True, verify_history=self._verify_values, verified_link=link
+                connection,
+                self._key,
+                revision,
+                self._range_end,
+                needs_progress=True,
+                verify_history=self._verify_values,
+                verified_link=link,
             )
 
     def _verify_values(self, context: Context) -> None:
