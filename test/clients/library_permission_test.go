@@ -1,0 +1,57 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func TestDistantSessionsSurviveRejectedRenewals(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableWorkerAuth(t, c, "--prefix denied/")
+	backends := newBackends(c)
+	store := openLibrary(t, client.Config{
+		Endpoints: []string{cluster.StartBalancer(t, backends...)}, Username: "worker", Password: "worker", TTL: 15 * time.Second,
+	})
+	var denied, permitted [1000]*client.Session
+	var openers errgroup.Group
+	openers.SetLimit(16)
+	for index := range denied {
+		openers.Go(func() (err error) {
+			if permitted[index], err = store.NewSession(t.Context()); err != nil {
+				return err
+			}
+			if denied[index], err = store.NewSession(t.Context()); err == nil {
+				_, err = store.Put(t.Context(), fmt.Sprint("denied/", index), "", clientv3.WithLease(denied[index].GetLease()))
+			}
+			return err
+		})
+	}
+	testutil.RequireNoError(t, openers.Wait())
+	backends[0].ResponseDelay.Store(int64(200 * time.Millisecond))
+	testutil.RequireResult(c.Replicas[0].RunEtcdctl("--user", "root:root", "role", "revoke-permission", "worker", "--prefix", "denied/"))(t)
+	cluster.WaitUntil(t, "the denied sessions have ended", func() error {
+		for index, session := range denied {
+			if session.Context().Err() == nil {
+				return fmt.Errorf("session %d is valid", index)
+			}
+		}
+		return nil
+	})
+	time.Sleep(permitted[0].GetTTL() / 5)
+	for index, session := range permitted {
+		if session.Context().Err() != nil {
+			t.Fatalf("permitted session %d has ended: %v", index, context.Cause(session.Context()))
+		}
+	}
+	backends[0].ResponseDelay.Store(0)
+}
