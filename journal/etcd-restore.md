@@ -13,7 +13,20 @@
 **A regression,** found by a tester: the header of `created` counted as observed, but a replica repeats the requested revision there. A watch that started in the future then reported a restore when it moved to `0f4185e`.
 Only events and progress notices count now (`TestFutureWatchResumesWithoutReportingRestore`).
 
-**Open.** If the revision has caught up before the client reconnects, the ID and the revision are those of an ordinary restart. Only reading all keys after every reconnection would show a cache the difference, and a watch has no state to compare.
-Locks and sessions do not make this check. The manual gives the restore flags.
+## A revision that has caught up
 
-**Tests.** `TestLibraryDetectsRestoreByLowerRevision`, `test_cache_reloads_after_etcd_revision_decreases`, `TestKnownIssueEtcdRestoreWithSameIDAndHigherRevisionIsUndetected`.
+The ID and the revision are then those of an ordinary restart, so only the content can differ.
+
+**Fix.** When it resumes on etcd, a cache reads its prefix at its own revision, and compares the values. A watch has no copy, so it counts its keys at the start, and keeps that count and its last event.
+At its revision, the range must have that many keys, that event, and no later change. One call of a method that only Quorate has tells the servers apart.
+
+**Rejected.** Replaying the events since the last one makes etcd load all later revisions of a quiet range's store. The Raft term after a restore can equal the former one. An exact digest for a watch needs `prev_kv` or a copy of the keys.
+
+**Cost.** One call for each client with a cache or a watch. On etcd, one listing of the range at each resumption, without values for a watch.
+
+**Result.** With 2,500 keys, 15 kills of etcd under writes and compactions ended none of three `quorate watch` commands. A restore ended all three, and none of `0f4185e`.
+
+**Open.** A watch misses a restored history that agrees in those three facts, or whose differing revisions are compacted. Locks and sessions make no check. The manual gives the restore flags.
+
+**Tests.** `TestLibraryDetectsRestoreByLowerRevision`, `TestLibraryDetectsEtcdRestoreAtHigherRevision`, `TestLibraryContinuesOnEtcdWithSameHistory`, `test_cache_reloads_after_etcd_revision_decreases`,
+`test_cache_reloads_after_etcd_restore_at_higher_revision`, `TestKnownIssueWatchMissesEtcdRestoreThatRepeatsLastEvent`.

@@ -9,11 +9,25 @@
 | A job under `timeout` survived SIGKILL to both processes | The pipe whose closing makes the kernel kill a group existed only for the command's group | The guard looks for new groups every 0.2 s, and gives each a pipe |
 | `exec quorate lock` killed a background process of the script | `lock` killed all its children after every end of the guard | It does so only if the guard has not reported the end of all descendants, and spares older processes |
 
-**What no process can prevent.** If both processes are killed, a group that is younger than the last scan survives. Only the kernel could close that window: a PID namespace or a cgroup needs privileges,
-and `PTRACE_O_EXITKILL` would disable set-user-ID programs and debuggers in the command. A descendant of another user gets no signal at all. While the lease can be renewed, `lock` holds the lock until it ends.
-After a loss the next holder starts whether or not `lock` waits, so it still gives up after 10 s, and says so.
+## A process that cannot be killed
 
-**Cost.** The guard lists `/proc` five times a second, and reads only the entries that are new.
+A descendant of another user gets no signal. The lock passed on beside it if `lock` was stopped or killed, and after an outage, although the lease had outlasted that: the session stopped renewing at 70% of the TTL, and then revoked the lease.
 
-**Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`.
-`TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLostLock` show what remains.
+**Fix.** From 70%, or from the death of `lock`, both processes look for a descendant that refuses signals, or that has survived SIGKILL for 5% of the TTL. Each then renews the lease on a connection of its own until the descendants end or the key is gone.
+The guard gets the credentials through its pipe. The session no longer revokes the lease before the release.
+
+**Cost.** Killing `lock` no longer frees such a lock: end the process, kill the guard too, or break the lock. The guard lists `/proc` five times a second, and reads only the entries that are new.
+
+## What remains
+
+If the lease expires or the lock is broken, the next holder starts whatever `lock` does, so it gives up on such a process after 10 s. If both processes are killed, nobody renews the lease, and a group that is younger than the last scan survives too.
+Only the kernel could prevent that, and each of its means was rejected by reasoning:
+
+| Means | Obstacle |
+|---|---|
+| A PID namespace or a cgroup | It needs privileges, or a user namespace, which disables `sudo` |
+| `PTRACE_O_EXITKILL` | It disables set-user-ID programs and debuggers |
+| A seccomp listener that delays `setsid` and `setpgid` until the group has a pipe | It needs privileges or disables set-user-ID programs, and a nested `lock` cannot have a second listener |
+
+**Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
+`TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard` show what remains.

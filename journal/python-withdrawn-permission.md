@@ -6,15 +6,13 @@
 
 **Cause.** A rejected renewal ends its stream and names no lease, so each unanswered lease got threads of its own, which starved for the GIL. Each denied watch restarted the stream of all watches.
 
-**Fix.** After a rejection, at most 48 threads renew the due leases one by one. A lease returns to the shared stream when that succeeds, and is otherwise tried again after 10% of its TTL.
+**Fix.** After a rejection, one thread renews each due lease in a call of its own, 1,000 at a time. On the wire, a stream with one request equals a unary call, for which grpcio needs no thread. A lease returns to the shared stream when that succeeds, and is otherwise tried again after 10% of its TTL.
 A denied watch leaves the stream open, and is added again after 2 s.
 
 **Failed attempts.** Isolating only the unanswered leases handled a few per restart of the stream, and lost sessions in 2 of 6 runs. Retrying every 2% of the TTL lost 4 locks through a proxy.
-With eight threads, a second tester lost a third of 666 permitted locks at a round trip of 50 ms; 48 lose none.
+With eight threads, a second tester lost a third of 666 permitted locks at a round trip of 50 ms. With 48, 816 of 1,800 were lost.
 
 **Cost.** A denied watch has a sleeping thread. While permissions change, the tester's case noticed a deletion after up to 3.5 s.
 
-**Open.** With 2,000 locks, 200 of them forbidden, and that round trip, 816 of the others still ended as unconfirmed.
-`test_thousands_of_distant_sessions_survive_rejected_renewals` shows it. Sending each worker's leases in batches was not tried.
-
-**Tests.** `test_many_rejected_renewals_end_no_other_session`, `test_denied_watches_do_not_delay_others`.
+**Tests.** `test_many_rejected_renewals_end_no_other_session`, `test_thousands_of_distant_sessions_survive_rejected_renewals`, `test_denied_watches_do_not_delay_others`.
+The Go package passed `TestDistantSessionsSurviveRejectedRenewals` without a change.
