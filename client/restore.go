@@ -8,37 +8,13 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"quorate/internal/wire"
 )
 
 var errHistoryChanged = fmt.Errorf("%w: the history of the watched keys has changed, as after a restore of etcd", ErrClusterChanged)
 
-// emptyCodec sends an empty request, and discards the response.
-type emptyCodec struct{}
-
-func (emptyCodec) Marshal(any) ([]byte, error) { return nil, nil }
-func (emptyCodec) Unmarshal([]byte, any) error { return nil }
-func (emptyCodec) Name() string                { return "proto" }
-
-// canRestoreKeepID reports whether a restore can keep the cluster ID. That of a Quorate cluster never does.
-func (l *link) canRestoreKeepID(ctx context.Context) (bool, error) {
-	if l.cluster.isQuorate.Load() == nil {
-		// Replicas and proxies of every release have this method.
-		err := l.channel.Invoke(ctx, wire.ProbeMethod, struct{}{}, nil, grpc.ForceCodec(emptyCodec{}))
-		if code := status.Code(err); isTransient(err) || code == codes.Canceled || code == codes.DeadlineExceeded {
-			return false, err
-		}
-		l.cluster.isQuorate.Store(new(err == nil))
-	}
-	return !*l.cluster.isQuorate.Load(), nil
-}
-
 // historyVerifier tells a restore of etcd from a restart, although both keep the cluster ID and the revision has not decreased.
+// A restored Quorate cluster has another ID.
 type historyVerifier interface {
 	// recordBaseline precedes the handling of each response from a server that has reached w.revision.
 	recordBaseline(ctx context.Context, l *link, w *watcher) error
@@ -58,7 +34,7 @@ func (s *rangeSummary) recordBaseline(ctx context.Context, l *link, w *watcher) 
 	if s.revision != 0 || w.revision < 0 {
 		return nil
 	}
-	if canKeepID, err := l.canRestoreKeepID(ctx); !canKeepID {
+	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
 		return err
 	}
 	request := w.buildRangeRequest()

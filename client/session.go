@@ -22,6 +22,8 @@ const (
 	stopFraction = 0.7
 	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
 	pollFraction = 0.02
+	// retryFraction is the interval between the renewals of a lease that are rejected, or repeated.
+	retryFraction = 0.1
 )
 
 // releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
@@ -42,10 +44,12 @@ type Session struct {
 	release    context.CancelFunc
 	// isRevocationDeferred makes the revocation wait for releaseCtx beyond the TTL.
 	isRevocationDeferred atomic.Bool
-	// renewals is nil or open. It and needsOwnStream belong to the goroutine of maintainLease.
+	// renewals is nil or open. It and the next two fields belong to the goroutine of maintainLease.
 	renewals *subscription
-	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
+	// needsOwnStream is set from a rejection, which ends a stream for all its leases, until a renewal succeeds.
 	needsOwnStream bool
+	// isRejectedAlone means that the last attempt was rejected on the lease's own stream.
+	isRejectedAlone bool
 	// lock is nil, or the lock whose key was created with the lease.
 	lock atomic.Pointer[Lock]
 	// finished is closed after revokeErr is set.
@@ -147,7 +151,9 @@ func (s *Session) maintainLease() {
 			s.cancel(ErrLeaseEnded)
 		} else {
 			// After any error, the loop tries again until the deadline.
-			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
+			if _ = c.connection.sendRequest(s.ctx, true, s.sendRenewal); s.isRejectedAlone {
+				sleepUnlessDone(s.ctx, s.scaleTTL(retryFraction-pollFraction))
+			}
 		}
 	}
 	// In another cluster, the same ID may be another client's lease.
@@ -183,20 +189,50 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 		key.isolatedLeaseID = s.leaseID
 	}
 	callMetadata, _ := metadata.FromOutgoingContext(ctx)
+	openSubscription := func() *subscription { return l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key) }
 	previous := s.renewals
-	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
+	if s.renewals = openSubscription(); previous != nil {
 		previous.cancel()
 	}
-	sendTime := readClock()
-	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
-	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
-	s.needsOwnStream = err != nil && !isTransient(err)
+	repeatCtx, stopRepeating := context.WithCancel(ctx)
+	defer stopRepeating()
+	defer time.AfterFunc(s.scaleTTL(retryFraction), func() { s.repeatRenewal(repeatCtx, l, openSubscription) }).Stop()
+	err := s.exchangeRenewal(s.renewals)
+	isRejected := err != nil && !isTransient(err)
+	s.isRejectedAlone = isRejected && s.needsOwnStream
+	s.needsOwnStream = isRejected || err != nil && s.needsOwnStream
+	return err
+}
+
+// repeatRenewal sends further renewals until ctx ends. etcd's grpc-proxy answers only after its own renewals,
+// which are up to half a TTL apart, so the answer to the first request can be too old to last until the next.
+func (s *Session) repeatRenewal(ctx context.Context, l *link, openSubscription func() *subscription) {
+	// Quorate is late only in a fault or an overload, which further requests would prolong.
+	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
+		return
+	}
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, s.scaleTTL(retryFraction)) {
+		go func() {
+			renewals := openSubscription()
+			defer renewals.cancel()
+			// sendRenewal handles the failure of the stream.
+			_ = s.exchangeRenewal(renewals)
+		}()
+	}
+}
+
+func (s *Session) exchangeRenewal(renewals *subscription) error {
+	sendTime := int64(readClock())
+	renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
+	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](renewals)
 	switch s.checkDeadline(); {
 	case err != nil:
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
 	default:
-		s.renewalSendTime.Store(int64(sendTime))
+		for previous := s.renewalSendTime.Load(); previous < sendTime; previous = s.renewalSendTime.Load() {
+			s.renewalSendTime.CompareAndSwap(previous, sendTime)
+		}
 	}
 	return err
 }

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv/outcome"
 )
 
 // probeWatchID is requested until a server grants it. Quorate and etcd do, and answer creations in order. etcd's grpc-proxy does neither.
@@ -33,12 +35,14 @@ type sharedStream struct {
 	requests chan streamRequest
 	// subscriptionCount is guarded by the streamMutex of the link. The stream ends when it reaches 0.
 	subscriptionCount int
-	// createdWatchIDs passes the ID of each answered creation to sendRequests, for as long as that waits for them.
-	createdWatchIDs chan int64
+	// creationResponses passes the answers of creations to sendRequests, for as long as that waits for them.
+	creationResponses chan *etcdserverpb.WatchResponse
 
 	mutex sync.Mutex
-	// receivers is indexed by lease ID or watch ID.
+	// receivers is indexed by watch ID.
 	receivers map[int64]*subscription
+	// pendingRenewals holds the senders of the unanswered renewals of each lease ID, oldest first.
+	pendingRenewals map[int64][]*subscription
 	// pendingWatches have unanswered creations. There is only one unless the server answers them in order.
 	pendingWatches []*subscription
 }
@@ -64,7 +68,8 @@ func (l *link) openSubscription(ctx context.Context, key streamKey) *subscriptio
 	defer l.streamMutex.Unlock()
 	stream := l.sharedStreams[key]
 	if stream == nil || stream.ctx.Err() != nil {
-		stream = &sharedStream{requests: make(chan streamRequest), createdWatchIDs: make(chan int64, 1), receivers: map[int64]*subscription{}}
+		stream = &sharedStream{requests: make(chan streamRequest), creationResponses: make(chan *etcdserverpb.WatchResponse, 1)}
+		stream.receivers, stream.pendingRenewals = map[int64]*subscription{}, map[int64][]*subscription{}
 		stream.ctx, stream.cancel = context.WithCancelCause(metadata.NewOutgoingContext(context.Background(), callMetadata))
 		l.sharedStreams[key] = stream
 		go func() { stream.cancel(stream.runCall(l, key.method)) }()
@@ -155,8 +160,9 @@ func (s *sharedStream) sendRequests(call grpc.ClientStream) {
 			select {
 			case <-s.ctx.Done():
 				return
-			case watchID := <-s.createdWatchIDs:
-				isOrdered = watchID == probeWatchID
+			case response := <-s.creationResponses:
+				// Only Quorate has a limit of watches. grpc-proxy would relay the refusal with an ID of its own.
+				isOrdered = response.WatchId == probeWatchID || response.WatchId < 0 && outcome.IsWatchLimit(outcome.ConvertCancelReason(response.CancelReason))
 			}
 		}
 	}
@@ -168,7 +174,7 @@ func (s *sharedStream) addReceiver(request streamRequest) (creation *etcdserverp
 	defer s.mutex.Unlock()
 	switch message := request.message.(type) {
 	case *etcdserverpb.LeaseKeepAliveRequest:
-		s.receivers[message.ID] = request.sender
+		s.pendingRenewals[message.ID] = append(s.pendingRenewals[message.ID], request.sender)
 	case *etcdserverpb.WatchRequest:
 		if creation = message.GetCreateRequest(); creation != nil {
 			s.pendingWatches = append(s.pendingWatches, request.sender)
@@ -183,14 +189,18 @@ func (s *sharedStream) findReceiver(message any) (receiver *subscription) {
 	defer s.mutex.Unlock()
 	switch response := message.(type) {
 	case *etcdserverpb.LeaseKeepAliveResponse:
-		receiver = s.receivers[response.ID]
-		delete(s.receivers, response.ID)
+		if senders := s.pendingRenewals[response.ID]; len(senders) > 1 {
+			receiver, s.pendingRenewals[response.ID] = senders[0], senders[1:]
+		} else if len(senders) == 1 {
+			receiver = senders[0]
+			delete(s.pendingRenewals, response.ID)
+		}
 	case *etcdserverpb.WatchResponse:
 		if !response.Created || len(s.pendingWatches) == 0 {
 			return s.receivers[response.WatchId]
 		}
 		select {
-		case s.createdWatchIDs <- response.WatchId:
+		case s.creationResponses <- response:
 		default:
 		}
 		if receiver, s.pendingWatches = s.pendingWatches[0], s.pendingWatches[1:]; !response.Canceled {

@@ -153,7 +153,7 @@ func (w *watcher) detectChangedHistory(ctx context.Context, l *link) error {
 	if w.verifier == nil || l == w.verifiedLink {
 		return nil
 	}
-	if canKeepID, err := l.canRestoreKeepID(ctx); !canKeepID {
+	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
 		return err
 	}
 	err := w.verifier.verifyHistory(ctx, etcdserverpb.NewKVClient(l), w)

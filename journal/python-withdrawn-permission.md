@@ -15,4 +15,4 @@ With eight threads, a second tester lost a third of 666 permitted locks at a rou
 **Cost.** A denied watch has a sleeping thread. While permissions change, the tester's case noticed a deletion after up to 3.5 s.
 
 **Tests.** `test_many_rejected_renewals_end_no_other_session`, `test_thousands_of_distant_sessions_survive_rejected_renewals`, `test_denied_watches_do_not_delay_others`.
-The Go package passed `TestDistantSessionsSurviveRejectedRenewals` without a change.
+The Go package failed `TestDistantSessionsSurviveRejectedRenewals` in 1 of 12 runs, with the race detector on saturated cores. It now also waits 10% of the TTL after a rejection, and keeps a lease isolated until a renewal succeeds.

@@ -11,4 +11,8 @@ Predicting grpc-proxy's IDs was rejected: a refusal takes no ID and names no wat
 
 **Cost.** One round trip per stream, and through grpc-proxy one per watch.
 
+**A regression,** found by another tester. At the limit of watches no ID is granted, so creations stayed serial, and each read that replaces a watch waited for all others' refusals.
+With 300 locks and a round trip of 20 ms, a holder noticed its loss after 10 to 13 s. That refusal now proves the order too, because only Quorate sends it
+(`TestDistantHolderOfManyLocksNoticesLossAtWatchLimit`, `test_watches_of_locks_are_created_after_one_round_trip`).
+
 **Tests.** `TestLocksThroughGRPCProxyWatchTheirOwnKeys`, `test_locks_through_grpc_proxy_watch_their_own_keys`. Without a relay that forces the order, they passed on the faulty code in most runs.

@@ -1,6 +1,7 @@
 """Locks through etcd's grpc-proxy, which sometimes answers concurrent creations of watches out of order."""
 
 import contextlib
+import itertools
 import queue
 import threading
 from collections.abc import Iterator
@@ -59,3 +60,27 @@ def test_locks_through_grpc_proxy_watch_their_own_keys(deployment: Deployment) -
             assert not lock.wait_until_ended(0)
             client.delete_key(lock.key)
             assert lock.wait_until_ended(TIMEOUT)
+
+
+class WithholdingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
+    """Forwards etcd's methods. grpc-proxy holds a renewal for up to half a TTL, and this holds the first until it is repeated."""
+
+    def __init__(self, upstream: grpc.Channel) -> None:
+        self.upstream = upstream
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
+        def relay_call(requests: Iterator[bytes], _: grpc.ServicerContext) -> Iterator[bytes]:
+            withheld = list(itertools.islice(requests, 2 if details.method.endswith("/LeaseKeepAlive") else 0))
+            yield from self.upstream.stream_stream(details.method)(itertools.chain(withheld, requests), wait_for_ready=True)
+
+        return grpc.stream_stream_rpc_method_handler(relay_call) if details.method.startswith("/etcdserverpb.") else None
+
+
+def test_session_repeats_late_renewal_to_etcd(deployment: Deployment) -> None:
+    deployment.start_replica()
+    server = grpc.server(ThreadPoolExecutor(16), [WithholdingRelay(deployment.enter_context(grpc.insecure_channel(deployment.address)))])
+    server.add_insecure_port(relay_address := find_free_address())
+    server.start()
+    deployment.callback(lambda: server.stop(None).wait())
+    with quorate.Client(relay_address, ttl=12, request_timeout=TIMEOUT) as client:
+        assert not client.open_session().wait_until_ended(9)

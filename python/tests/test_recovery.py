@@ -94,8 +94,8 @@ def test_cache_reloads_after_etcd_restore_at_higher_revision(deployment: Deploym
         assert cache.get_value("config/mode") == b"restored"
 
 
-def test_only_restore_of_etcd_can_keep_cluster_id(client: quorate.Client, request: pytest.FixtureRequest) -> None:
-    assert client._connection.selector.current.can_restore_keep_id(client._context) == request.node.name.endswith("[etcd]")
+def test_client_tells_quorate_from_etcd(client: quorate.Client, request: pytest.FixtureRequest) -> None:
+    assert client._connection.selector.current.detect_quorate(client._context) != request.node.name.endswith("[etcd]")
 
 
 def test_locks_at_watch_limit(deployment: Deployment) -> None:

@@ -19,6 +19,7 @@ class StreamServer:
 
     def __init__(self, deployment: Deployment) -> None:
         self.store_revision, self.watch_revision, self.range_count = 1, 1, 0
+        self.cancel_reason = ""
         self.has_more = self.truncates_stream = False
         self.answers_only_first_watch, self.watch_request_count = False, 0
         methods = {
@@ -48,6 +49,9 @@ class StreamServer:
             if self.truncates_stream:
                 self.truncates_stream = False
                 context.abort(grpc.StatusCode.INTERNAL, "unexpected EOF")
+            if self.cancel_reason:
+                yield pb.WatchResponse(created=True, canceled=True, watch_id=-1, cancel_reason=self.cancel_reason).SerializeToString()
+                continue
             header = pb.Header(revision=self.watch_revision)
             yield pb.WatchResponse(
                 header=header, created=request.HasField("creation"), watch_id=request.creation.watch_id
@@ -132,9 +136,10 @@ def test_client_reaches_every_address_of_host_name(deployment: Deployment, monke
         assert client.get_key("key") is None
 
 
-def test_watches_of_locks_are_created_after_one_round_trip(deployment: Deployment) -> None:
+@pytest.mark.parametrize("cancel_reason", ["", "etcdserver: too many requests: the limit of 16384 watches per process is reached"])
+def test_watches_of_locks_are_created_after_one_round_trip(deployment: Deployment, cancel_reason: str) -> None:
     server = StreamServer(deployment)
-    server.answers_only_first_watch = True
+    server.answers_only_first_watch, server.cancel_reason = True, cancel_reason
     with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
         watcher = KeyWatcher(client._connection, client._context)
         for index in range(10):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"quorate/client"
@@ -63,4 +64,45 @@ func TestLocksThroughGRPCProxyWatchTheirOwnKeys(t *testing.T) {
 		testutil.RequireResult(upstream.Delete(f.ctx, lock.Key))(t)
 		f.waitForCause(lock.Context(), client.ErrLockLost)
 	}
+}
+
+// withholdingStream sends no response before the second request.
+type withholdingStream struct {
+	grpc.ServerStream
+	requestCount int
+	released     chan struct{}
+}
+
+func (s *withholdingStream) RecvMsg(message any) error {
+	err := s.ServerStream.RecvMsg(message)
+	if s.requestCount++; s.requestCount == 2 {
+		close(s.released)
+	}
+	return err
+}
+
+func (s *withholdingStream) SendMsg(message any) error {
+	<-s.released
+	return s.ServerStream.SendMsg(message)
+}
+
+// grpc-proxy holds a renewal for up to half a TTL. The relay holds the first until it is repeated, which needs no exact timing.
+func TestSessionRepeatsLateRenewalOnlyToEtcd(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	openSession := func(upstream *clientv3.Client) *client.Session {
+		endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+			return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+				if info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+					stream = &withholdingStream{ServerStream: stream, released: make(chan struct{})}
+				}
+				return handleCall(service, stream)
+			})
+		})
+		return testutil.RequireResult(openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 12 * time.Second}).NewSession(t.Context()))(t)
+	}
+	onEtcd, onQuorate := openSession(c.NewClient(cluster.StartEtcd(t))), openSession(c.NewClient())
+	time.Sleep(onQuorate.GetTTL() * 3 / 4)
+	testutil.RequireNoError(t, onEtcd.Context().Err())
+	requireErrorIs(t, onQuorate.Context().Err(), context.Canceled)
 }

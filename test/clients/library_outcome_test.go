@@ -16,6 +16,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/testutil"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -23,7 +24,8 @@ import (
 func startFakeServer(t *testing.T, handleCall func(method string, stream grpc.ServerStream) error) string {
 	listener := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		if method, _ := grpc.MethodFromServerStream(stream); method != etcdserverpb.Auth_AuthStatus_FullMethodName && method != etcdserverpb.KV_Range_FullMethodName {
+		method, _ := grpc.MethodFromServerStream(stream)
+		if method != etcdserverpb.Auth_AuthStatus_FullMethodName && method != etcdserverpb.KV_Range_FullMethodName && method != wire.ProbeMethod {
 			return handleCall(method, stream)
 		}
 		return stream.SendMsg(&etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{Revision: 1}})

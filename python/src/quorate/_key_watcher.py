@@ -175,6 +175,8 @@ class KeyWatcher:
             )
             if response.created:
                 stream.is_ordered |= response.watch_id == _PROBE_WATCH_ID
+                # Only Quorate has a limit of watches. grpc-proxy would relay the refusal with an ID of its own.
+                stream.is_ordered |= response.watch_id < 0 and is_watch_limit(build_cancellation_error(response))
                 stream.creation_answered.set()
             if response.created and not response.canceled:
                 if watch and watch in self._watches:

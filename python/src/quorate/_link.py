@@ -52,7 +52,7 @@ class Cluster:
         self.id = 0
         #: It is None before a login, and empty while auth is disabled.
         self.token: str | None = None
-        #: It is None until a cache has needed it.
+        #: It is None until Link.detect_quorate has succeeded.
         self.is_quorate: bool | None = None
 
     def accept_id(self, cluster_id: int) -> bool:
@@ -147,8 +147,8 @@ class Link:
                 self._check_cluster_id(response.header)
                 yield response
 
-    def can_restore_keep_id(self, context: Context) -> bool:
-        """Return whether a restore can keep the cluster ID. That of a Quorate cluster never does."""
+    def detect_quorate(self, context: Context) -> bool:
+        """Tell Quorate from etcd, by one call for each cluster."""
         if self.cluster.is_quorate is None:
             try:
                 with self._track_call(context, lambda: self._channel.unary_unary(_QUORATE_PROBE_METHOD).future(b"")) as call:
@@ -158,7 +158,7 @@ class Link:
                 if is_transient(error):
                     raise
                 self.cluster.is_quorate = False
-        return not self.cluster.is_quorate
+        return self.cluster.is_quorate
 
     def start_probe(self, timeout: float) -> Future[RequestError | None]:
         """Start a call that needs a read barrier and no token. Its result is None if the server answers.

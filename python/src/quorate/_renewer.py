@@ -25,7 +25,7 @@ _RENEW_FRACTION = 0.2
 _STOP_FRACTION = 0.7
 # The period of the checks for both. They poll, because timers ignore host suspension.
 _POLL_FRACTION = 0.02
-# The pause after the rejection of an isolated lease.
+# The interval between the renewals of a lease that are rejected, or repeated.
 _RETRY_FRACTION = 0.1
 
 
@@ -55,8 +55,8 @@ class Lease:
             self.context.cancel(LeaseEndedError("the lease expired or was revoked"))
 
 
-# The lease and the send time of each request, by lease ID.
-_Requests = dict[int, tuple[Lease, float]]
+# The lease and the send times of its requests, oldest first, by lease ID.
+_Requests = dict[int, tuple[Lease, list[float]]]
 
 
 class Renewer:
@@ -177,13 +177,16 @@ class Renewer:
         has_response = False
         try:
             with Context(parent, link.use_context) as context:
-                requests = self._generate_requests(context, unanswered)
+                requests = self._generate_requests(context, link, unanswered)
                 for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
                     if response.lease_id not in unanswered:
                         raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
-                    lease, send_time = unanswered[response.lease_id]
-                    lease.record_renewal(response, send_time)
-                    del unanswered[response.lease_id]
+                    lease, send_times = unanswered[response.lease_id]
+                    lease.record_renewal(response, send_times[0])
+                    with self._mutex:
+                        del send_times[0]
+                        if not send_times:
+                            del unanswered[response.lease_id]
                     has_response = True
             raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
         except RequestError as error:
@@ -194,14 +197,31 @@ class Renewer:
             if not has_response or not is_transient(error):
                 raise
 
-    def _generate_requests(self, context: Context, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
-        selector = self._connection.selector
+    def _generate_requests(self, context: Context, link: Link, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
+        """Repeat a late renewal, except to Quorate, which is late only in a fault or an overload.
+
+        etcd's grpc-proxy answers only after its own renewals, which are up to half a TTL apart.
+        So the answer to the first request can be too old to last until the next.
+        """
+
+        def detect_quorate() -> None:
+            with contextlib.suppress(RequestError):
+                link.detect_quorate(context)
+
+        selector, detector = self._connection.selector, None
         while not context.get_cause():
             for lease in self._list_due_leases():
-                if lease.id not in unanswered:
-                    unanswered[lease.id] = lease, read_clock()
+                with self._mutex:
+                    now, (_, send_times) = read_clock(), unanswered.setdefault(lease.id, (lease, []))
+                    is_late = bool(send_times) and now - send_times[-1] >= _RETRY_FRACTION * lease.ttl
+                    if needs_request := not send_times or (is_late and link.cluster.is_quorate is False):
+                        send_times.append(now)
+                if needs_request:
                     yield pb.LeaseRequest(lease_id=lease.id)
+                elif is_late and link.cluster.is_quorate is None and not (detector and detector.is_alive()):
+                    detector = start_thread(detect_quorate)
             delay = selector.get_request_delay()
             context.sleep_unless_ended(min(delay, self._poll_interval) if unanswered else self._poll_interval)
-            if any(read_clock() - send_time >= delay for _, send_time in unanswered.copy().values()):
-                selector.request_search()
+            with self._mutex:
+                if any(read_clock() - send_times[0] >= delay for _, send_times in unanswered.values()):
+                    selector.request_search()

@@ -60,7 +60,7 @@ class Watcher:
                         if not is_created:
                             if self.needs_progress and response.header.revision < self.revision:
                                 self.read_revision(context)
-                            if self.verify_history and link is not self.verified_link and link.can_restore_keep_id(stream_context):
+                            if self.verify_history and link is not self.verified_link and not link.detect_quorate(stream_context):
                                 self.verify_history(context)
                             is_created, self.verified_link = response.created, link
                             continue
