@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/service/lock"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -45,6 +46,10 @@ func checkResumedLeader(t *testing.T, previous release) {
 		leader := testutil.RequireResult(election.Leader(ctx, &v3electionpb.LeaderRequest{Name: []byte("election")}))(t)
 		if string(leader.Kv.Key) != leaderKey {
 			t.Errorf("%s the leader is %s, expected %s", stage, leader.Kv.Key, leaderKey)
+		}
+		state := testutil.RequireResult(lock.ListLocks(ctx, c.NewClient().ActiveConnection(), "election"))(t).States[0]
+		if string(state.Holder.Key) != leaderKey || len(state.Waiters) != 1 {
+			t.Errorf("%s the listing has the holder %s and %d waiters, expected %s and 1", stage, state.Holder.Key, len(state.Waiters), leaderKey)
 		}
 	}
 	upgradeReplicas(c.Replicas...)

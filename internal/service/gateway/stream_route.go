@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -19,10 +21,14 @@ import (
 
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // shutdownWriteTimeout is the time that a client has to read the end of its stream from a server that shuts down.
 const shutdownWriteTimeout = 500 * time.Millisecond
+
+// maxResumableBytes bounds a request that a stream keeps outside the memory budget.
+const maxResumableBytes = 8 << 10
 
 // streamRoute is a streaming method. The generated handlers hold three copies of each response for a client that
 // does not read, read requests without a limit, and leave the sender of an invalid one without an answer.
@@ -39,7 +45,10 @@ var streamRoutes = map[string]streamRoute{
 }
 
 var (
-	canceledField = (*etcdserverpb.WatchResponse)(nil).ProtoReflect().Descriptor().Fields().ByName("canceled")
+	watchResponseFields  = (*etcdserverpb.WatchResponse)(nil).ProtoReflect().Descriptor().Fields()
+	canceledField        = watchResponseFields.ByName("canceled")
+	compactRevisionField = watchResponseFields.ByName("compact_revision")
+	cancelReasonField    = watchResponseFields.ByName("cancel_reason")
 	// errWatchesCanceled ends a response normally.
 	errWatchesCanceled = errors.New("all watches of the request were canceled")
 )
@@ -49,6 +58,10 @@ type jsonStream struct {
 	route  streamRoute
 	stream grpc.ClientStream
 	cancel context.CancelCauseFunc
+	// shouldResume is set for python3-etcd3gw, which ignores both `canceled` and the end of the response.
+	shouldResume bool
+	// resumableRequest is nil, or the creation that was the whole body.
+	resumableRequest atomic.Pointer[etcdserverpb.WatchRequest]
 
 	mutex sync.Mutex
 	// createdCount watches were requested, and canceledCount have been reported as canceled.
@@ -71,7 +84,7 @@ func (a *jsonAPI) serveStream(writer http.ResponseWriter, request *http.Request,
 		// An error means that the client has gone.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(shutdownWriteTimeout)) //nolint:forbidigo // The deadline has a monotonic reading.
 	})()
-	s := &jsonStream{route: route, cancel: cancel}
+	s := &jsonStream{route: route, cancel: cancel, shouldResume: framer != nil}
 	callCtx, err := runtime.AnnotateContext(ctx, a.mux, request, route.method)
 	if err == nil {
 		s.stream, err = a.conn.NewStream(callCtx, nil, route.method)
@@ -118,14 +131,20 @@ func formatStatus(callStatus *status.Status) string {
 
 // forwardRequests ends the call at an invalid request, whose sender would otherwise wait without an answer.
 func (s *jsonStream) forwardRequests(requests *requestReader) {
-	// The response stream reports the call's status.
-	defer func() { _ = s.stream.CloseSend() }()
+	defer func() {
+		if s.resumableRequest.Load() == nil {
+			// The response stream reports the call's status.
+			_ = s.stream.CloseSend()
+		}
+	}()
 	defer requests.releaseMemory()
 	requests.startReading(s.cancel)
-	for {
+	var onlyCreation *etcdserverpb.WatchRequest
+	for isFirst := true; ; isFirst = false {
 		request := s.route.request.ProtoReflect().New().Interface()
 		switch err := requests.readRequest(request); {
 		case errors.Is(err, io.EOF) && s.route.isBidirectional:
+			s.resumableRequest.Store(onlyCreation)
 			s.countWatches(0, 0, true)
 			return
 		case err == nil || errors.Is(err, io.EOF):
@@ -136,8 +155,10 @@ func (s *jsonStream) forwardRequests(requests *requestReader) {
 			s.cancel(err)
 			return
 		}
-		if createsWatch(request) {
-			s.countWatches(1, 0, false)
+		if onlyCreation = nil; createsWatch(request) {
+			if s.countWatches(1, 0, false); isFirst && s.shouldResume && proto.Size(request) <= maxResumableBytes {
+				onlyCreation = request.(*etcdserverpb.WatchRequest)
+			}
 		}
 		if s.stream.SendMsg(request) != nil || !s.route.isBidirectional {
 			return
@@ -160,10 +181,39 @@ func (s *jsonStream) countWatches(createdCount, canceledCount int, hasBodyEnded 
 	}
 }
 
+// watchCancellation holds the fields of a WatchResponse that end a watch.
+type watchCancellation struct {
+	isCanceled, isLate bool
+	compactRevision    int64
+}
+
+func (c *watchCancellation) observeField(field protoreflect.FieldDescriptor, value uint64, text string) {
+	switch field {
+	case canceledField:
+		c.isCanceled = true
+	case compactRevisionField:
+		c.compactRevision = int64(value)
+	case cancelReasonField:
+		c.isLate = strings.HasPrefix(text, wire.LateWatchReason)
+	}
+}
+
+// handleCancellation creates the watch of resumableRequest again if it was only late.
+func (s *jsonStream) handleCancellation(cancellation watchCancellation) {
+	request := proto.CloneOf(s.resumableRequest.Load())
+	if request == nil || !cancellation.isLate {
+		s.countWatches(0, 1, false)
+		return
+	}
+	request.GetCreateRequest().StartRevision = cancellation.compactRevision
+	// The response stream reports the call's status.
+	go func() { _ = s.stream.SendMsg(request) }()
+}
+
 func (s *jsonStream) forwardResponses(output *chunkWriter) error {
 	output.slots.acquireSlot()
 	defer output.slots.releaseSlot()
-	var isCanceled bool
+	var cancellation watchCancellation
 	converter := transcoder{
 		output: output,
 		receivePart: func(part *[]byte) error {
@@ -173,7 +223,7 @@ func (s *jsonStream) forwardResponses(output *chunkWriter) error {
 			output.chargeSource(len(*part))
 			return err
 		},
-		observeTrueField: func(field protoreflect.FieldDescriptor) { isCanceled = isCanceled || field == canceledField },
+		observeField: cancellation.observeField,
 	}
 	output.getMaxRemainingBytes = converter.getMaxRemainingWatchBytes
 	for output.err == nil && converter.fillPart() {
@@ -187,9 +237,9 @@ func (s *jsonStream) forwardResponses(output *chunkWriter) error {
 				break
 			}
 		}
-		if output.finishDocument("}\n"); isCanceled {
-			isCanceled = false
-			s.countWatches(0, 1, false)
+		if output.finishDocument("}\n"); cancellation.isCanceled {
+			s.handleCancellation(cancellation)
+			cancellation = watchCancellation{}
 		}
 	}
 	if converter.err != nil {

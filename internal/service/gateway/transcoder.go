@@ -18,8 +18,8 @@ import (
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
-	// observeTrueField, if not nil, is called for each Boolean field that is written.
-	observeTrueField func(protoreflect.FieldDescriptor)
+	// observeField, if not nil, is called for each field that is written, with its varint and, for a string, its text.
+	observeField func(field protoreflect.FieldDescriptor, value uint64, text string)
 	// part is the unread remainder of the last part, and offset counts the bytes that were read.
 	part   []byte
 	offset int
@@ -138,11 +138,10 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 
 // convertValue takes the field's varint, which is its value or its length.
 func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint64) {
+	var text string
 	switch field.Kind() {
 	case protoreflect.BoolKind:
-		if t.writeText("true"); t.observeTrueField != nil {
-			t.observeTrueField(field)
-		}
+		t.writeText("true")
 	case protoreflect.EnumKind:
 		t.writeText(`"`, string(field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)).Name()), `"`)
 	case protoreflect.Int64Kind:
@@ -156,12 +155,16 @@ func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint
 		t.copyAsBase64(int(value))
 		t.writeText(`"`)
 	case protoreflect.StringKind:
-		var text strings.Builder
-		t.copyBytes(&text, int(value))
+		var builder strings.Builder
+		t.copyBytes(&builder, int(value))
+		text = builder.String()
 		// Marshaling a string cannot fail.
-		quoted, _ := json.Marshal(text.String())
+		quoted, _ := json.Marshal(text)
 		t.writeText(string(quoted))
 	default:
 		panic(fmt.Sprintf("convert field %s to JSON: kind %v is not supported", field.FullName(), field.Kind()))
+	}
+	if t.observeField != nil {
+		t.observeField(field, value, text)
 	}
 }

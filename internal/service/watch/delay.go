@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"quorate/internal/wire"
 )
 
 // maxDelayCheckInterval is the precision of delays. They are checked only while something is behind.
@@ -130,7 +132,7 @@ func (s *stream) cutOffLateWatchers() {
 		return
 	}
 	s.hasLateWatchers = false
-	reason := fmt.Sprintf("quorate: resync required: the watch is behind by more than the stall timeout of %v", s.shard.hub.options.StallTimeout)
+	reason := fmt.Sprintf("%s of %v", wire.LateWatchReason, s.shard.hub.options.StallTimeout)
 	for _, w := range slices.Backward(s.watchers) {
 		if w.catchUp != nil && w.catchUp.isLate {
 			w.cutOffWatcher(w.nextRevision, reason)
