@@ -22,8 +22,8 @@ const (
 	stopFraction = 0.7
 	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
 	pollFraction = 0.02
-	// retryFraction is the interval between the renewals of a lease that are rejected, or repeated.
-	retryFraction = 0.1
+	// repeatFraction is the interval at which an unanswered renewal is repeated.
+	repeatFraction = 0.1
 )
 
 // releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
@@ -44,12 +44,10 @@ type Session struct {
 	release    context.CancelFunc
 	// isRevocationDeferred makes the revocation wait for releaseCtx beyond the TTL.
 	isRevocationDeferred atomic.Bool
-	// renewals is nil or open. It and the next two fields belong to the goroutine of maintainLease.
+	// renewals is nil or open. It and needsOwnStream belong to the goroutine of maintainLease.
 	renewals *subscription
-	// needsOwnStream is set from a rejection, which ends a stream for all its leases, until a renewal succeeds.
+	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
 	needsOwnStream bool
-	// isRejectedAlone means that the last attempt was rejected on the lease's own stream.
-	isRejectedAlone bool
 	// lock is nil, or the lock whose key was created with the lease.
 	lock atomic.Pointer[Lock]
 	// finished is closed after revokeErr is set.
@@ -151,9 +149,7 @@ func (s *Session) maintainLease() {
 			s.cancel(ErrLeaseEnded)
 		} else {
 			// After any error, the loop tries again until the deadline.
-			if _ = c.connection.sendRequest(s.ctx, true, s.sendRenewal); s.isRejectedAlone {
-				sleepUnlessDone(s.ctx, s.scaleTTL(retryFraction-pollFraction))
-			}
+			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
 		}
 	}
 	// In another cluster, the same ID may be another client's lease.
@@ -196,11 +192,9 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	}
 	repeatCtx, stopRepeating := context.WithCancel(ctx)
 	defer stopRepeating()
-	defer time.AfterFunc(s.scaleTTL(retryFraction), func() { s.repeatRenewal(repeatCtx, l, openSubscription) }).Stop()
+	defer time.AfterFunc(s.scaleTTL(repeatFraction), func() { s.repeatRenewal(repeatCtx, l, openSubscription) }).Stop()
 	err := s.exchangeRenewal(s.renewals)
-	isRejected := err != nil && !isTransient(err)
-	s.isRejectedAlone = isRejected && s.needsOwnStream
-	s.needsOwnStream = isRejected || err != nil && s.needsOwnStream
+	s.needsOwnStream = err != nil && !isTransient(err)
 	return err
 }
 
@@ -211,7 +205,7 @@ func (s *Session) repeatRenewal(ctx context.Context, l *link, openSubscription f
 	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
 		return
 	}
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, s.scaleTTL(retryFraction)) {
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, s.scaleTTL(repeatFraction)) {
 		go func() {
 			renewals := openSubscription()
 			defer renewals.cancel()

@@ -15,4 +15,6 @@ With eight threads, a second tester lost a third of 666 permitted locks at a rou
 **Cost.** A denied watch has a sleeping thread. While permissions change, the tester's case noticed a deletion after up to 3.5 s.
 
 **Tests.** `test_many_rejected_renewals_end_no_other_session`, `test_thousands_of_distant_sessions_survive_rejected_renewals`, `test_denied_watches_do_not_delay_others`.
-The Go package failed `TestDistantSessionsSurviveRejectedRenewals` in 1 of 12 runs, with the race detector on saturated cores. It now also waits 10% of the TTL after a rejection, and keeps a lease isolated until a renewal succeeds.
+
+**The Go package** lost none of 1,000 permitted sessions beside 1,000 forbidden ones in 17 runs with responses delayed by 0.2 s. With the race detector on saturated cores it lost some in 8 of about 25:
+the burst of streams delayed its probes, and each move canceled them. Most runs tried a rejected lease less often, or 32 at a time, which showed no gain and was dropped. `TestDistantSessionsSurviveRejectedRenewals` has 200 sessions.

@@ -13,9 +13,12 @@ Silence during an outage would have taken from other clients their signal to mov
 **A response without memory was still split.** Go's HTTP server needs a whole chunk in memory. For `python-requests`, the gateway now writes the chunked encoding itself: it announces an upper bound of the document's length, streams it, and pads it with spaces.
 Such a response takes up to 8 times its gRPC size on the wire, and the connection is not reused. Several smaller documents were rejected, because a client that resumes after part of a revision skips the rest. So was a temporary file, because a proxy may have no disk.
 
+**A watch that was cut off for its lag stayed silent,** although the library's reader was alive and the events were still stored. For `python-requests`, the gateway now sends `canceled` and then creates the watch again from its first undelivered revision.
+It does so if the body was one creation of at most 8 KiB, as that library's is. Such a client can then lag until a compaction, as on etcd.
+
 **What no server can fix.** In python3-etcd3gw 2.0, `_watch` runs in a future that nobody reads, and passes only events to the iterator's queue. Only the caller's own `cancel` ends the iterator, and nothing reconnects.
-So `canceled`, an error, a malformed document and a closed connection all leave it blocked. The one signal left is an invented event, which would be a wrong answer. `TestKnownIssueEtcd3gwIgnoresEndOfWatch` shows it.
+So a compaction, an error, a malformed document and a closed connection all leave it blocked. The one signal left is an invented event, which would be a wrong answer. `TestKnownIssueEtcd3gwIgnoresEndOfWatch` shows it.
 
 **Cost.** A program that waits for the end of the response, instead of reading `error`, must now send `Grpc-Metadata-Hasleader: true` to leave a cut-off replica.
 
-**Tests.** `TestJSONWatchResponseEndsWithItsLastWatch` and `TestJSONWatchReportsAndOutlastsLossOfQuorum` in `test/proxy`; `TestWatchResponseWithoutMemoryIsOneChunkForPython` in `gateway`.
+**Tests.** `TestJSONWatchResponseEndsWithItsLastWatch`, `TestPythonJSONWatchContinuesAfterStall` and `TestJSONWatchReportsAndOutlastsLossOfQuorum` in `test/proxy`; `TestWatchResponseWithoutMemoryIsOneChunkForPython` in `gateway`.

@@ -114,9 +114,8 @@ func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescend
 	return len(targetIDs) > 0
 }
 
-// isSignalDenied reports whether a descendant belongs to another user.
+// isSignalDenied reports whether a descendant in the latest scan belongs to another user.
 func (d *descendantSet) isSignalDenied() bool {
-	d.scanProcesses()
 	for processID, record := range d.processes {
 		if record.isDescendant && errors.Is(syscall.Kill(processID, 0), syscall.EPERM) {
 			return true

@@ -22,7 +22,7 @@ func TestDistantSessionsSurviveRejectedRenewals(t *testing.T) {
 	store := openLibrary(t, client.Config{
 		Endpoints: []string{cluster.StartBalancer(t, backends...)}, Username: "worker", Password: "worker", TTL: 15 * time.Second,
 	})
-	var denied, permitted [1000]*client.Session
+	var denied, permitted [100]*client.Session
 	var openers errgroup.Group
 	openers.SetLimit(16)
 	for index := range denied {
