@@ -80,7 +80,7 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 	}
 	s.guardID = guard.Process.Pid
 	// Unlike an argument or a variable, the pipe does not show the password in /proc.
-	if err := json.NewEncoder(schedulePipe).Encode(s.retainer.lockDescription); err != nil {
+	if err := json.NewEncoder(schedulePipe).Encode(s.retainer.lockDescription); err != nil { //nolint:staticcheck // Config.TLS is nil.
 		return nil, err
 	}
 	process, err := procfs.NewProc(s.guardID)
