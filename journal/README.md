@@ -159,6 +159,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
 | [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
+| [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
 | [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
@@ -200,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
+| [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Healthy locks ended behind etcd's grpc-proxy |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
