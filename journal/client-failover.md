@@ -56,6 +56,8 @@ Renewals also stay on one stream now, because a server's stream limit would queu
 The package ports this code, with threads instead of `grpc.aio`, so that a blocking job cannot stop the renewals. Each lock has a new lease: reuse saves Go one write in three, but a Python lock
 and release take 7 ms anyway. grpcio cannot forbid a reconnection, so a link is dropped when its channel leaves `READY`; a call in the moment between is caught only by its response's header.
 A client in a forked child hung with grpcio 1.83 and crashed 1.51, so it is refused. Forks that do not use gRPC work. An idle client with a lock and a cache used 2-3% of a core.
+
+The tests once aborted with grpcio 1.51, and no log remains. That did not recur in 5 runs of the suite, 375 runs of tests that start a grpcio server, or 921 exits of a program with an open or just closed client.
 At first the history checker did not notice a package that repeated every write, or one that ignored its deadline. The test now loses the responses of writes, and pauses a worker while it holds the lock.
 
 ## The command of `quorate lock`
