@@ -25,7 +25,7 @@ const (
 )
 
 // ErrPermissionsChanged is retried by clients: each watch is then authorized again, and only the forbidden ones fail.
-var ErrPermissionsChanged = status.Error(codes.Unavailable, "quorate: permissions changed; create the watches again")
+var ErrPermissionsChanged = status.Error(codes.Unavailable, "quorate: permissions changed, or a proxy moved to an upstream at its limit of watches; create the watches again")
 
 const replacedReason = "quorate: resync required: the cluster was replaced"
 
