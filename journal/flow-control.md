@@ -100,7 +100,7 @@ Each lane now remembers its rate from before requests began to wait. For 2.5 s, 
 ### A small excess
 
 At 1.2 times the capacity, the model's p99 is 611 to 904 ms, because a queue that grows slowly is tolerated like that after a stall. A verdict at a tenth of a period's work and a fiftieth of growth,
-with a single timeout of 30 ms, gave 205 to 418 ms. Two milder settings gave 296 to 702 ms. None met 250 ms in all cases, so none was kept. `TestKnownIssueSmallExcessWaitsUntilItsDeadline` shows it.
+with a single timeout of 30 ms, gave 205 to 418 ms. Two milder settings gave 296 to 702 ms. A verdict after three consecutive periods of growth left 390 to 498 ms in three cases. None met 250 ms in all cases, so none was kept. `TestKnownIssueSmallExcessWaitsUntilItsDeadline` shows it.
 
 ### Large requests
 

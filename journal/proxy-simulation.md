@@ -60,3 +60,12 @@ Of seeds 0 to 299 and the same 1,500, no read is late without a restore, and non
 |---|---|
 | 4100451, 4100854 (`TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`) | A put, on a path that has just risen to 155 ms. The session ends four or five times, which costs three round trips each, and the window holds only the former rate, as above |
 | 4101212 (`TestKnownIssueCallExceedsLatencyBoundUnderRepeatedRestores`) | Four restores in 1.7 s, of which each tier must see a majority. The allowance now ends 3 s after the latest restore; it had no bound |
+
+A trace of the first two showed one more cause. The backlog counts as an overload before any drain has measured the new path, so the usual rate no longer fits, and the window falls to 4. No attempt was kept:
+
+| Attempt | Result |
+|---|---|
+| The usual rate fits until the first drain, also in an overload | 4100854 still fails. In 900 seeds, 605 calls took over 2 s instead of 822 |
+| The same, and a drain need not wait for the usual rate to expire | Both fail |
+| The same as the first, with room for three latencies below 200 ms | Both pass, but an outage's backlog is refused |
+| That room only while the latency is constant | One fails, and that backlog is refused |

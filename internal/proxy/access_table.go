@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	accessBucketCount, anyKeyBucketCount = 1 << 15, 64
+	accessBucketCount, prefixBucketCount, anyKeyBucketCount = 1 << 14, 1 << 14, 64
 	// A range is recorded under at most maxPrefixBytes of the prefix that its keys share.
 	maxPrefixBytes = 128
 	// A key is contended for contentionLifetime after other connections have used it during all PING rounds of a change. Further rounds would only cost time.
@@ -29,10 +29,10 @@ var (
 
 // accessTable records when each key was last named by a call, and by which connection. It can report an access that did not happen, but misses none.
 type accessTable struct {
-	// Keys and prefixes share buckets, with different seeds.
-	keySeed, prefixSeed maphash.Seed
-	buckets             [accessBucketCount]accessBucket
-	hasPrefixLength     [maxPrefixBytes + 1]atomic.Bool
+	seed            maphash.Seed
+	keys            [accessBucketCount]keyBucket
+	prefixes        [prefixBucketCount]accessBucket
+	hasPrefixLength [maxPrefixBytes + 1]atomic.Bool
 	// anyKey has every call, by client ID. The change of a range conflicts with all of them.
 	anyKey                 [anyKeyBucketCount]accessBucket
 	rangeContentionEndTime atomic.Int64
@@ -43,11 +43,35 @@ type accessBucket struct {
 	clientID uint64
 	// ownTime is the latest access of clientID, and otherTime at least that of all other clients.
 	ownTime, otherTime time.Duration
-	contentionEndTime  atomic.Int64
+}
+
+// keyBucket also has a record of only the key that was checked last, so that collisions do not make that key contended.
+type keyBucket struct {
+	mutex               sync.Mutex
+	checkedHash         uint64
+	allKeys, checkedKey accessBucket
+	contentionEndTime   atomic.Int64
+}
+
+func (b *keyBucket) recordAccess(hash, clientID uint64, now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.allKeys.recordAccess(clientID, now); hash == b.checkedHash {
+		b.checkedKey.recordAccess(clientID, now)
+	}
+}
+
+func (b *keyBucket) hasOtherAccess(hash, clientID uint64, sinceTime time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if hash != b.checkedHash {
+		b.checkedHash, b.checkedKey = hash, accessBucket{clientID: b.allKeys.clientID, ownTime: b.allKeys.ownTime, otherTime: b.allKeys.otherTime}
+	}
+	return b.checkedKey.hasOtherAccess(clientID, sinceTime)
 }
 
 func newAccessTable() *accessTable {
-	return &accessTable{keySeed: maphash.MakeSeed(), prefixSeed: maphash.MakeSeed()}
+	return &accessTable{seed: maphash.MakeSeed()}
 }
 
 func (b *accessBucket) recordAccess(clientID uint64, now time.Duration) {
@@ -65,24 +89,23 @@ func (b *accessBucket) hasOtherAccess(clientID uint64, sinceTime time.Duration) 
 	return b.otherTime >= sinceTime || (b.clientID != clientID && b.ownTime >= sinceTime)
 }
 
-func (t *accessTable) selectBucket(seed maphash.Seed, key []byte) *accessBucket {
-	return &t.buckets[maphash.Bytes(seed, key)%accessBucketCount]
+func (t *accessTable) selectPrefixBucket(prefix []byte) *accessBucket {
+	return &t.prefixes[maphash.Bytes(t.seed, prefix)%prefixBucketCount]
 }
 
 func (t *accessTable) recordCall(c *forwardedCall, now time.Duration) {
 	clientID := c.caller.ClientID
 	t.anyKey[clientID%anyKeyBucketCount].recordAccess(clientID, now)
 	c.visitRanges(func(key, end []byte, _ bool) {
-		if key == nil {
-			return
-		}
-		seed := t.keySeed
-		if len(end) > 0 {
-			if seed, key = t.prefixSeed, findCommonPrefix(key, end); !t.hasPrefixLength[len(key)].Load() {
-				t.hasPrefixLength[len(key)].Store(true)
+		if len(end) == 0 {
+			hash := maphash.Bytes(t.seed, key)
+			t.keys[hash%accessBucketCount].recordAccess(hash, clientID, now)
+		} else if key != nil {
+			prefix := findCommonPrefix(key, end)
+			if t.selectPrefixBucket(prefix).recordAccess(clientID, now); !t.hasPrefixLength[len(prefix)].Load() {
+				t.hasPrefixLength[len(prefix)].Store(true)
 			}
 		}
-		t.selectBucket(seed, key).recordAccess(clientID, now)
 	})
 }
 
@@ -105,7 +128,7 @@ func (t *accessTable) checkConflict(c *forwardedCall, sinceTime, now time.Durati
 	c.visitRanges(func(key, end []byte, isChanged bool) {
 		endTime := &t.rangeContentionEndTime
 		if len(end) == 0 {
-			endTime = &t.selectBucket(t.keySeed, key).contentionEndTime
+			endTime = &t.keys[maphash.Bytes(t.seed, key)%accessBucketCount].contentionEndTime
 		}
 		switch {
 		case hasConflict || !isChanged || now < time.Duration(endTime.Load()):
@@ -131,11 +154,12 @@ func (t *accessTable) hasOtherCall(clientID uint64, sinceTime time.Duration) boo
 
 func (t *accessTable) hasOtherAccess(key []byte, clientID uint64, sinceTime time.Duration) bool {
 	for length := range min(len(key), maxPrefixBytes) + 1 {
-		if t.hasPrefixLength[length].Load() && t.selectBucket(t.prefixSeed, key[:length]).hasOtherAccess(clientID, sinceTime) {
+		if t.hasPrefixLength[length].Load() && t.selectPrefixBucket(key[:length]).hasOtherAccess(clientID, sinceTime) {
 			return true
 		}
 	}
-	return t.selectBucket(t.keySeed, key).hasOtherAccess(clientID, sinceTime)
+	hash := maphash.Bytes(t.seed, key)
+	return t.keys[hash%accessBucketCount].hasOtherAccess(hash, clientID, sinceTime)
 }
 
 // visitRanges visits the keys and ranges that the request names. key is nil for the unknown keys of a lease or a lock.

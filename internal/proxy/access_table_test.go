@@ -2,7 +2,14 @@ package proxy
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/batchrpc"
 )
 
 func TestCommonPrefixCoversRange(t *testing.T) {
@@ -32,5 +39,24 @@ func TestOwnAccessHidesNoOther(t *testing.T) {
 	bucket.recordAccess(ownID, 30)
 	if hasEarlier, hasLater := bucket.hasOtherAccess(ownID, 10), bucket.hasOtherAccess(ownID, 11); !hasEarlier || hasLater {
 		t.Errorf("hasOtherAccess is %t since 10 and %t since 11, expected true and false", hasEarlier, hasLater)
+	}
+}
+
+func TestAccessesOfOtherKeysAreNoConflictAfterFirstCheck(t *testing.T) {
+	const ownID, otherID = 1, 2
+	table, key := newAccessTable(), []byte("private")
+	table.hasOtherAccess(key, ownID, 1)
+	readKey := func(key []byte) {
+		request := testutil.RequireResult(proto.Marshal(&pb.RangeRequest{Key: key}))(t)
+		table.recordCall(&forwardedCall{method: rangeMethod, request: request, caller: batchrpc.Caller{ClientID: otherID}}, 10)
+	}
+	for index := range 10 * accessBucketCount {
+		readKey(fmt.Append(nil, index))
+	}
+	if table.hasOtherAccess(key, ownID, 1) {
+		t.Error("the reads of other keys count as a conflict")
+	}
+	if readKey(key); !table.hasOtherAccess(key, ownID, 1) {
+		t.Error("the read of the key counts as no conflict")
 	}
 }

@@ -214,6 +214,7 @@ func (o *callOrder) suspendLateClientsLocked() {
 
 // suspendLocked counts the wait of p from the start of its connection's silence, so that a backlog of changes does not wait in turns.
 func (o *callOrder) suspendLocked(p *position) {
+	rpc.NotifyClientWait(p.call.client)
 	client := o.suspended[p.clientID]
 	if client == nil {
 		client = &silentClient{startTick: p.startTick}

@@ -39,6 +39,7 @@ func (c *forwardedCall) needsHold(flushQueue *rpc.FlushQueue) bool {
 
 // holdWrite runs a PING round for a write whose flow.Request.IsHeld is set. Only its first ending may use c.
 func (c *forwardedCall) holdWrite(flushQueue *rpc.FlushQueue) {
+	rpc.NotifyClientWait(c.client)
 	var hasEnded atomic.Bool
 	releaseHold := func(flushQueue *rpc.FlushQueue) {
 		if !hasEnded.Swap(true) {

@@ -221,3 +221,26 @@ func TestChangesOverTCPOutlastCongestion(t *testing.T) {
 	waitForPut()
 	waitForUnlock()
 }
+
+// The lock service of a proxy with one core has 128 slots.
+func TestSilentClientHoldsNoSlotOfLockService(t *testing.T) {
+	t.Parallel()
+	const callCount = 130
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy("--cores", "1"), newContext(t)
+	socket := dialHeldConn(t, "tcp", proxy.ClientAddress)
+	conn := newGRPCConn(t, socket, nil)
+	testutil.RequireResult(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
+	socket.sendOutput(0, true)
+	const keyBytes = 200
+	for range callCount {
+		stream := testutil.RequireResult(conn.NewStream(ctx, &grpc.StreamDesc{}, "/v3lockpb.Lock/Unlock"))(t)
+		testutil.RequireNoError(t, stream.SendMsg(&v3lockpb.UnlockRequest{Key: make([]byte, keyBytes)}))
+	}
+	testutil.WaitUntil(t, "the requests are written", func() bool { return socket.getHeldBytes() > callCount*keyBytes })
+	waitForTransmission()
+	socket.sendOutput(socket.getHeldBytes(), true)
+	waitForTransmission()
+	unlockCtx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	testutil.RequireResult(v3lockpb.NewLockClient(dialWithoutRetries(t, proxy.ClientAddress)).Unlock(unlockCtx, &v3lockpb.UnlockRequest{Key: []byte("other")}))(t)
+}

@@ -7,9 +7,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/rpc"
 )
 
-// limitedConn makes each request hold a slot of limiter until its first response.
+// limitedConn makes each request hold a slot of limiter until its first response, or until it waits for a distant or silent client.
 type limitedConn struct {
 	conn    grpc.ClientConnInterface
 	limiter *requestLimiter
@@ -52,8 +54,16 @@ func (c limitedConn) Invoke(ctx context.Context, method string, request, respons
 	if err := c.takeSlot(ctx); err != nil {
 		return err
 	}
+	var isReleased atomic.Bool
+	ctx = rpc.WithClientWaitHandler(ctx, func() {
+		if !isReleased.Swap(true) {
+			c.limiter.releaseSlot(false)
+		}
+	})
 	err := c.conn.Invoke(ctx, method, request, response, options...)
-	c.finishRequest(err)
+	if !isReleased.Swap(true) {
+		c.finishRequest(err)
+	}
 	return err
 }
 

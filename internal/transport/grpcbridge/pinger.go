@@ -1,6 +1,13 @@
 package grpcbridge
 
-import "quorate/internal/transport/rpc"
+import (
+	"context"
+
+	"quorate/internal/transport/rpc"
+)
+
+// GetContext implements rpc.NotifyClientWait.
+func (c *bridgedCall) GetContext() context.Context { return c.ctx }
 
 // GetPinger implements rpc.GetPinger.
 func (c *bridgedCall) GetPinger() *rpc.Pinger {
