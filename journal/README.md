@@ -236,4 +236,5 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
 | [watch-creation-order](watch-creation-order.md) | Locks watched each other's keys through etcd's grpc-proxy |
 | [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
+| [watch-limit-after-failover](watch-limit-after-failover.md) | A limit of watches was reported as changed permissions |
 | [write-order](write-order.md) | A timed-out write overwrote a later one |
