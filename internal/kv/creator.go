@@ -20,9 +20,13 @@ const MaxCreatorID CreatorID = 1<<62 - 1
 // ReceiptOnlyCreatorID marks a version that a proxy of an earlier release has written. Such a proxy has a receipt, but no secret.
 const ReceiptOnlyCreatorID CreatorID = 1
 
+// ClientCreatorID marks a contender that etcd's concurrency package has created or taken, in this and all later versions.
+// That client may hold the lock without another write, and deletes the key itself, so no failed call withdraws it.
+const ClientCreatorID CreatorID = 3
+
 const callNumberBits = 32
 
-// NewCreatorID returns the ID of a call on memberID. callNumber must not be 0.
+// NewCreatorID returns the ID of a call on memberID. callNumber must exceed ClientCreatorID.
 func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 	return CreatorID(memberID<<callNumberBits|uint64(callNumber)) & MaxCreatorID
 }
@@ -31,10 +35,13 @@ func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 func DeriveCreatorID(key, secret []byte) CreatorID {
 	signer := hmac.New(sha256.New, secret)
 	signer.Write(key)
-	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, ReceiptOnlyCreatorID+1)
+	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, ClientCreatorID+1)
 }
+
+// HasMemberBits reports whether id can be that of a call on a member.
+func (id CreatorID) HasMemberBits() bool { return id>>callNumberBits != 0 }
 
 // IsServedBy reports whether the call runs on memberID. It also holds for one in 2^30 results of DeriveCreatorID.
 func (id CreatorID) IsServedBy(memberID uint64) bool {
-	return id>>callNumberBits != 0 && id == NewCreatorID(memberID, uint32(id))
+	return id.HasMemberBits() && id == NewCreatorID(memberID, uint32(id))
 }

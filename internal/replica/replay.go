@@ -16,6 +16,10 @@ type entryHandler interface {
 // applyToMachine makes every change of machine that entry causes. previousMembership is the membership before entry.
 // A running replica and ReadDataDirectory both use it, because a change that only one made would give later entries other outcomes.
 func applyToMachine(machine *fsm.Machine, entry *raft.Entry, previousMembership raft.Membership, handler entryHandler) (raft.ChangeOutcome, error) {
+	machine.MemberIDs = machine.MemberIDs[:0]
+	for index := range previousMembership {
+		machine.MemberIDs = append(machine.MemberIDs, uint64(previousMembership[index].ID))
+	}
 	machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 	handler.observeEntryStart()
 	if entry.Type == raft.EntryCommands {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/kv"
 	"quorate/internal/raft"
@@ -25,16 +26,21 @@ func TestOfflineReplayAppliesMemberRemoval(t *testing.T) {
 	config.InitialMembership = raft.Membership{{ID: 1, Name: "n1", InitialVersion: uint32(fsm.Version4)}, {ID: removedID, Name: "n2", IsLearner: true}}
 	config.Transport = silentPeers{}
 	r := startReplica(t, config)
-	for leaseID := int64(1); leaseID <= 2; leaseID++ {
+	createContender := func(leaseID int64) {
 		grant := wire.AppendInt(wire.AppendInt(nil, wire.GrantTTLField, 1000), wire.GrantIDField, leaseID)
 		put := &pb.PutRequest{Key: fmt.Append(nil, "job/", leaseID), Lease: leaseID}
 		put.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.CreatorIDField, uint64(kv.NewCreatorID(removedID, 1))))
 		testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, fsm.KindLeaseGrant, auth.Identity{}, grant), PriorityNormal, nil))
-		testutil.RequireNoError(t, r.Propose(encodePut(t, put), PriorityNormal, nil))
+		txn := testutil.RequireResult(proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}))(t)
+		testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, fsm.KindTxn, auth.Identity{}, txn), PriorityNormal, nil))
 		r.stepUntilIdle()
 	}
+	createContender(1)
+	createContender(2)
 	testutil.RequireNoError(t, r.ProposeChange(raft.MembershipChange{Kind: raft.ChangeRemove, Member: raft.Member{ID: removedID}}, nil))
 	r.stepUntilIdle()
+	// A write that the member had already forwarded follows its removal.
+	createContender(3)
 	expectedHash := r.GetMachine().GetHash()
 	testutil.RequireNoError(t, r.Close())
 

@@ -159,19 +159,35 @@ func TestKnownIssueCanceledCallDeletesKeyOfPausedCall(t *testing.T) {
 	requireGrant(t, paused)
 }
 
-// A waiting concurrency.Mutex never writes its key again, so it equals one whose process has died.
-func TestKnownIssueCanceledCallDeletesKeyOfConcurrentStockMutex(t *testing.T) {
-	testutil.ExpectFailure(t)
+// A waiting concurrency.Mutex never writes its key again.
+func TestCanceledCallKeepsKeyOfConcurrentStockMutex(t *testing.T) {
 	t.Parallel()
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	requireStockMutexKeepsKey(t, false)
+}
+
+func TestCanceledCallOnProxyKeepsKeyOfLaterStockMutex(t *testing.T) {
+	t.Parallel()
+	requireStockMutexKeepsKey(t, true)
+}
+
+func requireStockMutexKeepsKey(t *testing.T, isCallFirst bool) {
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client := c.NewClient()
 	session := testutil.RequireResult(concurrency.NewSession(client))(t)
 	defer session.Close()
 	holder, results := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), make(chan error, 1)
-	go func() { results <- concurrency.NewMutex(session, "job").Lock(t.Context()) }()
-	cluster.WaitForKeyCount(t, client, "job/", 2)
 	ctx, cancel := context.WithCancel(t.Context())
-	startWaiter(t, ctx, client, "job", int64(session.Lease()))
-	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", session.Lease()), 2)
+	// The call has adopted the key at this version.
+	keyVersion := int64(2)
+	if isCallFirst {
+		startWaiter(t, ctx, c.StartProxy().NewClient(), "job", int64(session.Lease()))
+		keyVersion++
+	}
+	go func() { results <- concurrency.NewMutex(session, "job").Lock(t.Context()) }()
+	if cluster.WaitForKeyCount(t, client, "job/", 2); !isCallFirst {
+		startWaiter(t, ctx, client, "job", int64(session.Lease()))
+	}
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", session.Lease()), keyVersion)
 	cancel()
 	time.Sleep(200 * time.Millisecond)
 	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
@@ -248,7 +264,31 @@ func (c *expiringConn) Invoke(ctx context.Context, method string, request, respo
 
 func TestMemberRemovalDeletesKeysOfWaitingCalls(t *testing.T) { requireRemovalDeletesWaiter(t, false) }
 
-func TestMemberRemovalDeletesKeyOfRepeatedCall(t *testing.T) { requireRemovalDeletesWaiter(t, true) }
+// The removal cannot tell whether the earlier call still waits, as in TestMemberRemovalKeepsKeyOfPausedCall.
+func TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall(t *testing.T) {
+	testutil.ExpectFailure(t)
+	requireRemovalDeletesWaiter(t, true)
+}
+
+func TestMemberRemovalKeepsKeyOfPausedCall(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	client, removed, proxy := leader.NewClient(), c.ListReplicasExcept(leader)[0], c.StartProxyTo([]string{leader.ClientAddress})
+	holder, leaseID := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), grantLease(t, client)
+	paused := startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
+	// The proxy must have received the response to the call's write, which has a timeout.
+	time.Sleep(time.Second / 2)
+	proxy.Pause()
+	startWaiter(t, t.Context(), removed.NewClient(), "job", leaseID)
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
+	removeReplica(t, c, leader, removed)
+	time.Sleep(2 * time.Second)
+	proxy.Resume()
+	requireKeyCount(t, t.Context(), client, "job/", 2)
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	requireGrant(t, paused)
+}
 
 func TestMemberRemovalKeepsKeysOfCallsOnOtherReplica(t *testing.T) {
 	t.Parallel()

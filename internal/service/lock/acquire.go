@@ -63,6 +63,8 @@ type contender struct {
 	receipt []byte
 	// mayBeGranted is true if key may have held the lock before that write, so that another call may have reported success.
 	mayBeGranted bool
+	// isSharedWithClient is true if key had kv.ClientCreatorID at that write.
+	isSharedWithClient bool
 	// hasWrittenValue is true once a write of value may have been applied.
 	hasWrittenValue bool
 	// isOutcomeLost is true if the last write was proposed, but will never be answered.
@@ -187,9 +189,8 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 // shareKey takes the position of the key that existed at revision, if that was a contender.
 // It sets c.header if the key's only write was this call's, whose outcome was lost.
 func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, revision int64) error {
-	request := c.name.NewContenderRequest(wire.SelectContenderKeys)
-	request.Revision, request.MinCreateRevision, request.MaxCreateRevision = revision, createRevision, createRevision
-	addExtension(request, wire.CreatorIDField, uint64(c.creatorID))
+	request := c.newCreatorRequest(createRevision, c.creatorID)
+	request.Revision = revision
 	response, err := s.kv.Range(ctx, request)
 	switch {
 	case layout.IsCompacted(err):
@@ -201,10 +202,25 @@ func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, re
 	if index < 0 {
 		return newForeignKeyError(c.key)
 	}
-	if c.createRevision = createRevision; response.Kvs[index].Version == 1 && wire.DecodeCreatorID(response.Kvs[index].ProtoReflect().GetUnknown()) == c.creatorID {
+	if c.createRevision = createRevision; response.Kvs[index].Version == 1 && c.hasCreatorID(response, c.creatorID) {
 		c.header = copyHeader(response.Header, createRevision)
 	}
 	return nil
+}
+
+// newCreatorRequest reads the contenders of createRevision, for hasCreatorID.
+func (c *contender) newCreatorRequest(createRevision int64, creatorID kv.CreatorID) *etcdserverpb.RangeRequest {
+	request := c.name.NewContenderRequest(wire.SelectContenderKeys)
+	request.MinCreateRevision, request.MaxCreateRevision = createRevision, createRevision
+	addExtension(request, wire.CreatorIDField, uint64(creatorID))
+	return request
+}
+
+// hasCreatorID reports whether c.key has creatorID in response.
+func (c *contender) hasCreatorID(response *etcdserverpb.RangeResponse, creatorID kv.CreatorID) bool {
+	return slices.ContainsFunc(response.GetKvs(), func(keyValue *mvccpb.KeyValue) bool {
+		return bytes.Equal(keyValue.Key, c.key) && wire.DecodeCreatorID(keyValue.ProtoReflect().GetUnknown()) == creatorID
+	})
 }
 
 // adoptKey makes this call the owner of an existing key of its lease, which keeps its position.
@@ -218,7 +234,7 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 	olderKeys.MaxCreateRevision, olderKeys.Limit = c.createRevision-1, 1
 	response, err := s.writeKey(ctx, c, &etcdserverpb.TxnRequest{
 		Compare: append(compareCreateRevision(c.key, c.createRevision), compareLease(c.key, c.leaseID)...),
-		Success: []*etcdserverpb.RequestOp{put, newRangeOperation(olderKeys)},
+		Success: []*etcdserverpb.RequestOp{put, newRangeOperation(olderKeys), newRangeOperation(c.newCreatorRequest(c.createRevision, kv.ClientCreatorID))},
 		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})},
 	})
 	switch {
@@ -231,6 +247,7 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 	case !response.Succeeded:
 		return false, errKeyDeleted
 	}
+	c.isSharedWithClient = c.hasCreatorID(response.Responses[2].GetResponseRange(), kv.ClientCreatorID)
 	// The write's own answer lets a call that has meanwhile lost its access withdraw the key.
 	if slices.ContainsFunc(response.Responses[1].GetResponseRange().Kvs, c.name.IsContender) {
 		return false, nil

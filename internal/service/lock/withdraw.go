@@ -39,7 +39,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 			return
 		}
 	}
-	if c.header == nil || c.mayBeGranted {
+	if c.header == nil || c.mayBeGranted || c.isSharedWithClient {
 		return
 	}
 	if c.header.Revision != c.createRevision {
@@ -58,7 +58,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 
 func (s *Service) assignCreatorID(c *contender) {
 	if s.issueCleanupToken != nil {
-		c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), 1))
+		c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), uint32(kv.ClientCreatorID)+1))
 		return
 	}
 	c.creatorSecret = []byte(cryptorand.Text())

@@ -147,29 +147,6 @@ func TestFailedCreationRewritesOnlyKeyOfLockService(t *testing.T) {
 	}
 }
 
-func TestMemberRemovalDeletesRewrittenKeyUnlessAdopted(t *testing.T) {
-	const removedID, otherID = 0xa1, 0xa2
-	m := newNewestMachine(t)
-	for leaseID := int64(1); leaseID <= 4; leaseID++ {
-		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
-		m.createContender(leaseID, otherID)
-		m.createContender(leaseID, removedID)
-	}
-	m.WithdrawWaiters(removedID)
-	expectedDeadline := m.GetLogTime() + sharedKeyWithdrawalDelay
-	for _, replica := range []*testMachine{m.restoreCopy(), m} {
-		if deadline, _ := replica.GetExpiryDeadline(); deadline != expectedDeadline {
-			t.Errorf("the next deadline is %v, expected %v", deadline, expectedDeadline)
-		}
-		replica.setLogTime(expectedDeadline - 1)
-		replica.requireContenders("n/1", "n/2", "n/3", "n/4")
-		replica.createContender(3, otherID)
-		replica.applyRequest(&pb.LeaseRevokeRequest{ID: 4})
-		replica.setLogTime(expectedDeadline)
-		replica.requireContenders("n/1", "n/3")
-	}
-}
-
 func TestMemberRemovalDeletesWaiterBehindRewrittenHolder(t *testing.T) {
 	m := newVersion3Machine(t)
 	m.Apply(BuildVersionCommand(Version4), nil)

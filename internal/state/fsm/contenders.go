@@ -79,14 +79,17 @@ func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 }
 
 // adoptContender precedes a permitted transaction that executes put if compare holds, and otherwise reads its key. With that, etcd's concurrency
-// package takes the existing key of its lease. If a Lock or Campaign call owns the key, it is written again, so that the call cannot withdraw it.
+// package creates or takes the key of its lease, which gets kv.ClientCreatorID. If a Lock or Campaign call owns the key, that takes another write.
 func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
 	if compare.Target != pb.Compare_CREATE || compare.Result != pb.Compare_EQUAL || compare.Number != 0 || put.Lease == 0 {
 		return
 	}
-	// No key has a kv.CreatorID before Version4.
-	if current, _ := e.transaction.Get(put.Key); current.CreatorID != 0 && current.Lease == put.Lease {
-		e.executePut(&wire.PutRequest{Key: put.Key, Value: current.Value, Lease: put.Lease})
+	// No put records a kv.CreatorID before Version4.
+	switch current, isFound := e.transaction.Get(put.Key); {
+	case !isFound && kv.IsContenderKey(kv.GetQueuePrefix(put.Key), put.Key, put.Lease):
+		put.CreatorID = kv.ClientCreatorID
+	case current.CreatorID != 0 && current.CreatorID != kv.ClientCreatorID && current.Lease == put.Lease:
+		e.executePut(&wire.PutRequest{Key: put.Key, Value: current.Value, Lease: put.Lease, CreatorID: kv.ClientCreatorID})
 		e.transaction.Commit()
 		e.transaction = e.machine.store.Begin()
 	}

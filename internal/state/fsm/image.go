@@ -36,7 +36,6 @@ const (
 	version4RevisionSection
 	changeHashSection
 	largeLeaseSection
-	withdrawalSection
 	sectionCount
 )
 
@@ -65,7 +64,6 @@ type Capture struct {
 	version       Version
 	changeHash    uint64
 	sessions      []byte
-	withdrawals   []byte
 
 	tokenExtensions, sessionRuns, quotas []byte
 	version4Revision                     int64
@@ -78,7 +76,7 @@ func (m *Machine) Capture() *Capture {
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
-		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(), withdrawals: encodeWithdrawals(m.withdrawals)}
+		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -97,7 +95,6 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[quotaSection] = c.quotas
 	sections[version4RevisionSection] = wire.AppendInt(nil, 1, c.version4Revision)
 	sections[changeHashSection] = wire.AppendInt(nil, 1, int64(c.changeHash))
-	sections[withdrawalSection] = c.withdrawals
 	sections[sessionSection] = c.sessions
 	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
@@ -138,9 +135,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])
 	version4Revision, revisionErr := wire.DecodeInt(sections[version4RevisionSection], 1)
 	changeHash, hashErr := wire.DecodeInt(sections[changeHashSection], 1)
-	withdrawals, withdrawalErr := decodeWithdrawals(sections[withdrawalSection])
 	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
-	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, hashErr, withdrawalErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, hashErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.
@@ -148,7 +144,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
-	m.costBuckets, m.version4Revision, m.changeHash, m.withdrawals = costBuckets, version4Revision, uint64(changeHash), withdrawals
+	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	return nil

@@ -87,11 +87,11 @@ type Machine struct {
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became Version4.
 	version4Revision int64
-	// withdrawals is sorted by deadline.
-	withdrawals []withdrawal
-	// changeHash is the sum of the hashes of all puts, withdrawals, token extensions and outcomes of numbered writes since Version4.
+	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since Version4.
 	changeHash uint64
 
+	// MemberIDs is the membership before the current entry. The caller of BeginEntry sets it, and an image does not hold it.
+	MemberIDs []uint64
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
 	IsReplaying         bool
 	largeDeleteObserver LargeDeleteObserver
@@ -168,7 +168,6 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.store.AdvanceTime(logTime - previous)
 	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
-	m.applyDueWithdrawals()
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }

@@ -88,13 +88,31 @@ func TestRangeReturnsCreatorIDOnlyIfRequestHasIt(t *testing.T) {
 }
 
 func TestFormerSigningKeyCannotDeleteLockHolder(t *testing.T) {
-	m, key := newNewestMachine(t), []byte("holder/1a")
+	requireFormerReceiptIsRefused(t, newNewestMachine(t), nil)
+}
+
+func TestKnownIssueFormerSigningKeyDeletesHolderFromBeforeFinalize(t *testing.T) {
+	testutil.ExpectFailure(t)
+	requireFormerReceiptIsRefused(t, newVersion3Machine(t), nil)
+}
+
+func TestKnownIssueFormerSigningKeyDeletesHolderOfEarlierProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	requireFormerReceiptIsRefused(t, newNewestMachine(t), wire.AppendExtension(nil, wire.ReceiptField, 1))
+}
+
+// requireFormerReceiptIsRefused writes a holder's key with putExtensions, and then replaces the signing key at Version4.
+func requireFormerReceiptIsRefused(t *testing.T, m *testMachine, putExtensions []byte) {
+	key := []byte("holder/1a")
 	m.caller = auth.Identity{Name: auth.RootName}
 	m.changeAuth(authEnablingChanges...)
 	leaked := m.GetAuthState()
 	m.applyRequest(&pb.LeaseGrantRequest{ID: 0x1a, TTL: 60})
-	m.applyRequest(buildPut(string(key), 0x1a))
+	put := buildPut(string(key), 0x1a)
+	put.ProtoReflect().SetUnknown(putExtensions)
+	m.applyRequest(put)
 	revision := m.store.GetRevision()
+	m.RaiseVersion(Version4)
 	m.changeAuth(auth.Change{Operation: auth.RotateSigningKey, SigningKey: []byte("second key")})
 	if m.VerifyReceipt(leaked.SignReceipt(key, revision), key, revision) {
 		t.Error("the former signing key authorizes the deletion of the holder's key")

@@ -78,6 +78,9 @@ func (e *executor) planTxn(source keySource, request *wire.TxnRequest) error {
 			e.chargeCost(operationCost)
 			err = e.checkRevision(source, operation.Range.Revision)
 		case wire.OperationPut:
+			if e.machine.isPutOfRemovedMember(&operation.Put) {
+				return rpctypes.ErrGRPCStopped
+			}
 			err = e.preparePut(&operation.Put)
 		case wire.OperationDelete:
 			e.chargeCost(e.getDeleteCost(&operation.Delete))
