@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
@@ -128,4 +129,25 @@ func TestProxyOfVersion3WithdrawsWaiterAfterTokenRevocation(t *testing.T) {
 		t.Errorf("error after the revocation is %v, expected Unauthenticated", err)
 	}
 	cluster.WaitForKeyCount(t, root, "job/", 1)
+}
+
+// Such a proxy withdraws a key with a transaction that any client may send.
+func TestKnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	c.ProxyCommandPrefix = releases[2].getCommandPrefix(t)
+	client, locks := c.NewClient(), v3lockpb.NewLockClient(c.StartProxy().NewClient().ActiveConnection())
+	testutil.RequireNoError(t, <-startLockCall(t, t.Context(), client))
+	session := testutil.RequireResult(concurrency.NewSession(client))(t)
+	defer session.Close()
+	go func() { _ = concurrency.NewMutex(session, "job").Lock(t.Context()) }()
+	cluster.WaitForKeyCount(t, client, "job/", 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, _ = locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(session.Lease())})
+	time.Sleep(2 * time.Second)
+	if keyCount := testutil.RequireResult(client.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Count; keyCount != 2 {
+		t.Errorf("the queue has %d keys, expected 2", keyCount)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
@@ -143,6 +144,24 @@ func TestFailedCreationRewritesOnlyKeyOfLockService(t *testing.T) {
 		}
 		if revision := m.store.GetRevision(); revision != expectedRevision {
 			t.Errorf("at cluster version %d the revision is %d, expected %d", version, revision, expectedRevision)
+		}
+	}
+}
+
+func TestTransactionThatMayWriteOrFailDoesNotRewriteContender(t *testing.T) {
+	for _, testCase := range []struct {
+		operation          proto.Message
+		expectedWriteCount int64
+	}{{buildPut("other", 0), 1}, {buildPut("other", 0x999), 0}, {&pb.RangeRequest{Key: []byte("other"), Revision: 1000}, 0}} {
+		m := newVersion3Machine(t)
+		m.RaiseVersion(Version4)
+		m.createContender(1, 0xa1)
+		expectedRevision := m.store.GetRevision() + testCase.expectedWriteCount
+		txn := buildTxn(buildPut("n/1", 1))
+		txn.Compare = []*pb.Compare{{Key: []byte("n/1"), Target: pb.Compare_CREATE}}
+		txn.Failure = buildTxn(&pb.RangeRequest{Key: []byte("n/1")}, testCase.operation).Success
+		if m.Apply(m.buildCommand(txn), nil); m.store.GetRevision() != expectedRevision {
+			t.Errorf("after %v the revision is %d, expected %d", testCase.operation, m.store.GetRevision(), expectedRevision)
 		}
 	}
 }
