@@ -17,7 +17,7 @@ Two more cases left a key: a lost outcome on a free lock, and the removal of the
 
 **Cause.** The store did not record which call had written a key, and another call of the lease might have been granted the lock.
 
-**Fix.** From cluster version 4, the record of a new contender holds a random ID of the call, with 30 bits of its member's ID, in place of the version 1. Any later write clears it.
+**Fix.** From cluster version 4, the record of a new contender holds a random ID of the call, with 30 bits of its member's ID, in place of the version 1. Any later write replaces it.
 A call that finds its own ID withdraws the key. The entry that removes a member deletes the keys with that member's bits that have a predecessor.
 That predecessor must have been a contender since its creation: it was never rewritten, or was created from version 4 on. A call that follows the queue by events ignores a key that becomes one later.
 
@@ -35,10 +35,12 @@ That predecessor must have been a contender since its creation: it was never rew
 
 | Case | Cause | Fix | Tests |
 |---|---|---|---|
-| The call repeated an earlier one | A rewritten key had no creator ID, and the earlier call may still wait on another replica | Each version has the ID of its put. The removal schedules the deletion of a rewritten version for 1 s later in log time, by when a waiting call has written the key again. The removed replica applies no later entry, so it grants nothing meanwhile | `TestMemberRemovalDeletesKeyOfRepeatedCall`, `TestMemberRemovalKeepsKeysOfCallsOnOtherReplica`, `TestMemberRemovalDeletesRewrittenKeyUnlessAdopted` |
+| The call's write committed just after the removal: 2 of 6 runs at 300 calls a second, and 0 of 6 since | The replica had already forwarded it | Apply rejects a transaction whose put has the creator ID of a replica that is no member | `TestOfflineReplayAppliesMemberRemoval` |
 | The predecessor was a rewritten key from before version 4 | Its record equals that of data that was later attached to the lease of its name. A call that shared an older call's copy of the queue ignored such a key, and could hold the lock behind it | A call shares only a copy that was read at the present cluster version. Every contender then counts as a predecessor, which replaces the rule above | `TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3`, `TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore` |
 
-**Cost.** A section in the snapshots of version 4.
+**Failed attempt.** The key of a call that repeats an earlier one stays (`TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall`). Commit `e482428` deleted it 1 s after the removal, unless another call had written it by then.
+A tester (a model) that wrote none of the code showed, in 3 of 3 runs each, that this deleted the key of a granted `concurrency.Mutex`, and that of a call whose proxy paused for 1.5 s.
+The log does not tell a paused call from a dead one, so no delay is safe, and the deletion was undone. `TestMemberRemovalKeepsKeyOfPausedCall` shows it.
 
 The removal leaves a key that has just become the first, because its grant may have been sent. A repeated call or a revocation frees the queue.
 
