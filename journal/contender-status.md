@@ -50,3 +50,13 @@ has been free ever since, as version 3 defines it. The logs are equal. Marking t
 `TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored` shows both cases.
 
 **Tests.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten, and `TestResumedLeaderOfEarlierReleaseKeepsElection` with the processes of each release.
+
+## An export followed by an import
+
+A tester (a model) that wrote none of the code read that `snapshot export` drops the status. An import derives it from earlier versions of the key, and an export had none, so the lock was granted again.
+
+**Fix.** The export writes one earlier version of each moved contender, with the lease of its name. It lies below the compacted revision, so no client of etcd can read it.
+
+**What remains.** etcd's next compaction removes that version, which is the open case above. Data that was attached to the lease of its name is imported as a contender, which it also is in etcd.
+
+**Test.** `TestExportAndImportKeepMovedContender`.

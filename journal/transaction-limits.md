@@ -16,14 +16,21 @@ That count first detaches the keys of a pending large delete, because replicas c
 ## A quota after a large delete
 
 After a delete of over 1,024 keys that left a part of a prefix, puts failed as over the quota until the recount ended. An exact use needs sizes in the store's tree, and a lower bound would let the prefix exceed its quota.
-From cluster version 4, such a put continues the count by 1,024 keys. If that does not decide, it is refused as overload, which clients may repeat.
+From cluster version 4, such a put continues the count by up to 960 keys. If that does not decide, it is refused as overload, which clients may repeat.
 Tests: `TestQuotaExcludesKeysOfLargeDelete` and `TestUndecidedQuotaRefusesAsOverload`.
+
+A tester (a model) that wrote none of the code read that this scan was not charged: in a test, 80 refused puts of one entry read 81,920 keys at a cost of 640, and a transaction could scan once for each of its quotas.
+Now the limit is per command, and the scan counts toward the write's cost. No estimate includes it, so it always comes from the budget for overruns, which bounds it to one key per microsecond.
+It may use only half of that budget; otherwise one full prefix would make other writes fail. Past that, a put is refused as overload without a scan. Test: `TestQuotaCountOfWritesIsChargedAndBounded`.
 
 ## Expiry behind large leases
 
 Expiry deletes about 625,000 keys a second, so a lock's lease expired late behind leases that held millions of keys. From cluster version 4, a put that takes a lease to 128 keys
-moves it to a queue of its own, which snapshots record. A lease of that queue that is 500 ms late waits for all other due leases. A lease from before version 4 joins it with its next new key.
+moves it to a queue of its own, which snapshots record. A lease of that queue that is 500 ms late waits for all other due leases.
 Test: `TestSmallLeaseExpiresBeforeBacklogOfLargeLeases`.
+
+At first only a put set that mark. A tester (a model) that wrote none of the code saw a lock expire 5.3 s late behind 3.4 million keys from before `upgrade finalize`, a restore or an import.
+These three now mark the existing leases, and an import first attaches its keys. That costs one pass over the leases. Tests: `TestLargeLeaseOfVersion3IsMarked` and `TestImportedSmallLeaseExpiresBeforeLargeLeases`.
 
 **Failed attempt.** Commit `d5f0858` decided at expiry, and postponed each late lease by its exact key count. During a large delete that count needs a read of all its keys, so one entry read the whole backlog, every 500 ms.
 A tester (a model) that wrote none of the code thereby stalled all writes for 30 of 33 s, with 6 million leased keys. The mark needs such a read only of one lease, near 128 keys.

@@ -14,6 +14,17 @@ func IsContenderKey(prefix, key []byte, leaseID int64) bool {
 		(bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 16)) || bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 10)))
 }
 
+// ParseContenderLease returns a lease ID with which key is a contender, or 0 if there is none.
+func ParseContenderLease(key []byte) int64 {
+	prefix := GetQueuePrefix(key)
+	for _, base := range []int{16, 10} {
+		if leaseID, err := strconv.ParseInt(string(key[len(prefix):]), base, 64); err == nil && IsContenderKey(prefix, key, leaseID) {
+			return leaseID
+		}
+	}
+	return 0
+}
+
 // ContenderStatus corrects IsContenderKey for a key whose lease has changed. From cluster version 4, whether a key is a
 // contender is decided at its creation. Otherwise a put could take a holder out of its queue, or put an older key ahead of it.
 // The values are part of the store's records and of the protocol.

@@ -36,7 +36,11 @@ func readEtcdSnapshot(file *os.File) (*fsm.Machine, error) {
 	machine := fsm.New()
 	return machine, database.View(func(transaction *bbolt.Tx) error {
 		// Auth is last, because the leases are granted without credentials.
-		return errors.Join(importKeys(transaction, machine.GetStore()), importLeases(transaction, machine), importAuth(transaction, machine))
+		err := errors.Join(importKeys(transaction, machine.GetStore()), importLeases(transaction, machine), importAuth(transaction, machine))
+		if err == nil {
+			machine.AttachImportedKeys()
+		}
+		return err
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/lease"
@@ -100,6 +101,9 @@ func exportKeys(ctx context.Context, database *bbolt.DB, store *mvcc.Store) erro
 	var versions []keyVersion
 	view.Scan([]byte{0}, []byte{0}, func(stored mvcc.KeyValue) bool {
 		versions = append(versions, keyVersion{bytes.Clone(stored.Key), stored.ModRevision})
+		if stored.ContenderStatus == kv.ContenderRetained && stored.CreateRevision < stored.ModRevision {
+			versions = append(versions, keyVersion{bytes.Clone(stored.Key), stored.CreateRevision})
+		}
 		return true
 	})
 	slices.SortFunc(versions, func(left, right keyVersion) int { return cmp.Compare(left.revision, right.revision) })
@@ -109,6 +113,10 @@ func exportKeys(ctx context.Context, database *bbolt.DB, store *mvcc.Store) erro
 			writer := &bucketWriter{transaction: transaction, err: ctx.Err()}
 			for _, version := range chunk {
 				stored, _ := view.Get(version.key)
+				if version.revision != stored.ModRevision {
+					// etcd has no contender status, so an import derives it from this version. It is compacted, so no client of etcd can read it.
+					stored.ModRevision, stored.Version, stored.Lease, stored.Value = version.revision, stored.Version-1, kv.ParseContenderLease(stored.Key), nil
+				}
 				writer.putMessage("key", encodeRevisionKey(version.revision, keyCount), &mvccpb.KeyValue{
 					Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 					CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,

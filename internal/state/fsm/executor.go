@@ -55,6 +55,8 @@ type executor struct {
 	heldBytes int
 	// unusedWriteCost is remainingCost at the end of a write's checks.
 	unusedWriteCost Cost
+	// quotaCountCost is the part of a write's cost that has continued counts of quotas. No estimate includes it.
+	quotaCountCost Cost
 	// stream is set while a response is produced in parts.
 	stream *responseStream
 	// views lists the views that a read has opened.

@@ -59,6 +59,19 @@ func (m *Machine) markLeaseIfLarge(target *lease.Lease) {
 	}
 }
 
+// markLargeLeases covers the keys that were attached before Version4. The caller holds leaseMutex.
+func (m *Machine) markLargeLeases() {
+	var ids []int64
+	for target := range m.leases.VisitLeases {
+		if getPublishedCost(target) >= minLargeLeaseCost {
+			ids = append(ids, target.ID)
+		}
+	}
+	for _, id := range ids {
+		m.markLeaseIfLarge(m.leases.Find(id))
+	}
+}
+
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease
 // expires, a leased key is withdrawn or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
 // while one of them exists, and while auth is enabled, because tokens expire on log time.

@@ -8,6 +8,16 @@ import (
 // ReplaceAuthState sets the users and roles of a machine that is not yet part of a cluster.
 func (m *Machine) ReplaceAuthState(state *auth.State) { m.authState.Store(state) }
 
+// AttachImportedKeys attaches the keys of mvcc.Store.Import to their leases, which must exist.
+func (m *Machine) AttachImportedKeys() {
+	m.store.Begin().Scan([]byte{0}, []byte{0}, func(imported kv.KeyValue) bool {
+		if imported.Lease != 0 {
+			m.attachKey(imported.Lease, imported.Key)
+		}
+		return true
+	})
+}
+
 // PrepareNewCluster turns restored or imported state into the initial state of a new cluster.
 // The former cluster issued tokens for auth versions that the new one will reuse, so signingKey must be new.
 func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
@@ -15,6 +25,7 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 	m.RaiseVersion(NewestVersion)
 	m.store.AdvanceRevision(revision)
 	m.retainContenders(movedContenders)
+	m.markLargeLeases()
 	m.GetSessions().RemoveAll()
 	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))
 }

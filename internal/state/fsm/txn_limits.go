@@ -1,9 +1,6 @@
 package fsm
 
-import (
-	"quorate/internal/state/mvcc"
-	"quorate/internal/wire"
-)
+import "quorate/internal/wire"
 
 // writePlan holds the puts of a transaction. From cluster version 4 the limits of leases and prefixes apply to their sum, whatever their order.
 type writePlan struct {
@@ -57,16 +54,21 @@ func (e *executor) checkPlannedGrowth() error {
 		mayExceed = e.reserveQuota(put) || mayExceed
 	}
 	for index := 0; mayExceed && index < len(e.plan.puts); index++ {
-		if err := e.machine.checkQuotas(e.transaction, e.plan.puts[index].Key); err != nil {
+		if err := e.checkQuotas(e.plan.puts[index].Key); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (m *Machine) checkQuotas(transaction *mvcc.Transaction, key []byte) error {
+// checkQuotas may continue a count. That leaves enough of the budget for overruns to let any other write reach MaxWriteCost.
+func (e *executor) checkQuotas(key []byte) error {
+	m := e.machine
 	if m.GetVersion() >= Version4 {
-		if err := m.quotas.ResolveReservations(transaction, key, countStepKeyCount); err != nil {
+		maxCost := min(countStepKeyCount, m.costBuckets.getFreeOverrunCost()-MaxWriteCost) - e.quotaCountCost
+		keyCount, err := m.quotas.ResolveReservations(e.transaction, key, int(min(maxCost, e.remainingCost)))
+		e.quotaCountCost += Cost(keyCount)
+		if e.chargeCost(Cost(keyCount)); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,4 +139,56 @@ func expireBehindLargeLeases(t *testing.T) *testMachine {
 		m.setLogTime(logTime)
 	}
 	return m
+}
+
+func TestLargeLeaseOfVersion3IsMarked(t *testing.T) {
+	t.Parallel()
+	for name, raiseVersion := range map[string]func(*testMachine){
+		"finalize": func(m *testMachine) { m.Apply(BuildVersionCommand(Version4), nil) },
+		"restore":  func(m *testMachine) { m.PrepareNewCluster(10_000, make([]byte, 32)) },
+	} {
+		var hashes []uint64
+		for _, isDeletionPending := range []bool{false, true} {
+			m := newVersion3Machine(t)
+			m.putKeys("kept/", 200, 1)
+			m.putKeys("small/", 100, 2)
+			m.putKeys("deleted/", 2000, 3)
+			if m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("deleted/"), RangeEnd: []byte("deleted0")}); !isDeletionPending {
+				m.GetHash()
+			}
+			raiseVersion(m)
+			if largeIDs := m.leases.ListLargeIDs(); !slices.Equal(largeIDs, []int64{1}) {
+				t.Errorf("after %s with isDeletionPending %t, the large leases are %v, expected only 1", name, isDeletionPending, largeIDs)
+			}
+			hashes = append(hashes, m.leases.GetHash())
+		}
+		if hashes[0] != hashes[1] {
+			t.Errorf("after %s, the hashes of the leases are %x, expected equal ones", name, hashes)
+		}
+	}
+}
+
+func TestQuotaCountOfWritesIsChargedAndBounded(t *testing.T) {
+	t.Parallel()
+	const keyCount, keyBytes, putCount = 90_000, Cost(64 + len("a/00000")), 80
+	m := newNewestMachine(t)
+	m.Apply(buildLimitCommand("a/", keyCount*keyBytes), nil)
+	m.setLogTime(time.Second)
+	m.putKeys("a/", keyCount, 0)
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("a/00001"), RangeEnd: []byte("a/02001")})
+	previousCost := m.totalCost
+	for range putCount {
+		m.requireErrorText(buildPut("a/00001", 0), "is being counted")
+	}
+	scannedCount, chargedCost := m.ListQuotas()[0].CountedBytes/keyBytes, m.totalCost-previousCost
+	if scannedCount > min(chargedCost, MaxWriteCost) {
+		t.Errorf("%d puts scanned %d keys, expected at most their cost %d and %d", putCount, scannedCount, chargedCost, MaxWriteCost)
+	}
+	if remainingCost := maxOverrunCost - Cost(m.costBuckets.overrun/overrunRefillTime); remainingCost < MaxWriteCost {
+		t.Errorf("other writes may exceed their estimates by %d, expected at least %d", remainingCost, MaxWriteCost)
+	}
+	for step := range time.Duration(6) {
+		m.setLogTime((2 + step) * time.Second)
+	}
+	m.requireErrorText(buildPut("a/00001", 0), "<nil>")
 }

@@ -60,6 +60,7 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 	}
 	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
+		m.markLargeLeases()
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 	case e.plan.isOpen:
 		e.plan.puts = append(e.plan.puts, request)
 	case !e.machine.quotas.IsEmpty() && e.reserveQuota(request):
-		return e.machine.checkQuotas(e.transaction, request.Key)
+		return e.checkQuotas(request.Key)
 	}
 	return e.err
 }

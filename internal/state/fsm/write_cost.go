@@ -88,11 +88,11 @@ func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte
 // applyLimitedWrite applies a put, a transaction or a conditional write within its cost limit.
 func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	estimate := c.estimate
-	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.costBuckets.overrun/overrunRefillTime))
+	e, limit := &m.executor, min(MaxWriteCost, estimate+m.costBuckets.getFreeOverrunCost())
 	if m.GetVersion() == Version1 {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
-	e.remainingCost, e.unusedWriteCost = limit, limit
+	e.remainingCost, e.unusedWriteCost, e.quotaCountCost = limit, limit, 0
 	m.quotas.BeginCommand()
 	switch {
 	case c.condition.kind != 0:
@@ -103,7 +103,7 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 		err = m.applyTxn(c)
 	}
 	cost := limit - max(e.unusedWriteCost, 0)
-	m.costBuckets.overrun += time.Duration(max(cost-estimate, 0)) * overrunRefillTime
+	m.costBuckets.overrun += time.Duration(max(cost-estimate, e.quotaCountCost)) * overrunRefillTime
 	m.totalCost += cost
 	switch {
 	case e.unusedWriteCost >= 0:
@@ -124,6 +124,10 @@ type leakyBuckets struct{ expiry, overrun time.Duration }
 
 func (d *leakyBuckets) advanceTime(elapsed time.Duration) {
 	d.expiry, d.overrun = max(d.expiry-elapsed, 0), max(d.overrun-elapsed, 0)
+}
+
+func (d *leakyBuckets) getFreeOverrunCost() Cost {
+	return maxOverrunCost - Cost(d.overrun/overrunRefillTime)
 }
 
 func (d *leakyBuckets) encodeLevels() []byte {

@@ -82,20 +82,23 @@ func (q *Quota) advanceCount(source *mvcc.Transaction, maxKeyCount int) (keyCoun
 }
 
 // ResolveReservations precedes CheckReservations from cluster version 4. If a quota of key seems exceeded only by keys that
-// a large delete may have removed, it continues the count by maxKeyCount keys, and returns an overload error if that does not decide.
-func (t *Table) ResolveReservations(source *mvcc.Transaction, key []byte, maxKeyCount int) (err error) {
+// a large delete may have removed, it continues the count, and returns an overload error if that does not decide.
+// keyCount is the work of those counts, including their seeks, and is at most maxKeyCount.
+func (t *Table) ResolveReservations(source *mvcc.Transaction, key []byte, maxKeyCount int) (keyCount int, err error) {
 	t.visitCovering(key, func(q *Quota) {
 		if err != nil || !q.isUndecided() {
 			return
 		}
 		plannedBytes := q.plannedBytes
-		q.advanceCount(source, maxKeyCount)
-		t.collectCounting()
+		if remainingCount := maxKeyCount - keyCount - seekKeyCount; remainingCount > 0 {
+			keyCount += seekKeyCount + q.advanceCount(source, remainingCount)
+			t.collectCounting()
+		}
 		if q.plannedCommand, q.plannedBytes = t.commandCount, plannedBytes; q.isUndecided() {
 			err = status.Errorf(codes.ResourceExhausted, "%s: the use of the prefix %q is being counted", rpctypes.ErrTooManyRequests, q.Prefix)
 		}
 	})
-	return err
+	return keyCount, err
 }
 
 func (q *Quota) isUndecided() bool {

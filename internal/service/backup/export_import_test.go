@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/testutil"
+)
+
+func requireApplied(t *testing.T, machine *fsm.Machine, kind fsm.Kind, request proto.Message) {
+	t.Helper()
+	var result fsm.Result
+	machine.Apply(fsm.AppendCommand(nil, kind, auth.Identity{}, testutil.RequireResult(proto.Marshal(request))(t)), &result)
+	testutil.RequireNoError(t, result.Err)
+}
+
+// newMachineWithLeases grants the leases 1 to leaseCount, with a TTL of 10 s.
+func newMachineWithLeases(t *testing.T, leaseCount int64) *fsm.Machine {
+	machine := fsm.New()
+	machine.RaiseVersion(fsm.NewestVersion)
+	for index := range leaseCount {
+		requireApplied(t, machine, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: index + 1, TTL: 10})
+	}
+	return machine
+}
+
+// exportAndImport returns the state that a replica loads after an export of source and an import of that file.
+func exportAndImport(t *testing.T, source *fsm.Machine) *fsm.Machine {
+	// A start of etcd would create the buckets of users and roles.
+	source.ReplaceAuthState(auth.BuildState(auth.Settings{}, map[string]*auth.User{"user": {Name: "user"}}, map[string]*auth.Role{"role": {Name: "role"}}))
+	path, revision := filepath.Join(t.TempDir(), "etcd.db"), source.GetStore().GetRevision()
+	testutil.RequireNoError(t, ExportState(t.Context(), source, revision+1, path))
+	imported, loaded := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t)))(t), fsm.New()
+	imported.RaiseVersion(fsm.NewestVersion)
+	imported.PrepareNewCluster(revision+2, make([]byte, 32))
+	testutil.RequireNoError(t, loaded.Restore(imported.Capture().BuildImage()))
+	return loaded
+}
+
+func TestExportAndImportKeepMovedContender(t *testing.T) {
+	t.Parallel()
+	source, prefix := newMachineWithLeases(t, 20), []byte("lock/")
+	leaseIDsByKey := map[string][]int64{"lock/a": {10, 1}, "lock/11": {11, 1, 2}, "lock/c": {12, 0}, "lock/d": {13, 1, 13}, "lock/e": {1, 2}}
+	for key, leaseIDs := range leaseIDsByKey {
+		for _, leaseID := range leaseIDs {
+			requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte(key), Value: []byte("value"), Lease: leaseID})
+		}
+	}
+	describeKey := func(machine *fsm.Machine, key string) string {
+		stored, _, _ := machine.GetStore().GetLatest([]byte(key))
+		return fmt.Sprintf("value %q, lease %d, version %d, revisions %d and %d, IsContender %t",
+			stored.Value, stored.Lease, stored.Version, stored.CreateRevision, stored.ModRevision, stored.IsContender(prefix))
+	}
+	imported := exportAndImport(t, source)
+	for key := range leaseIDsByKey {
+		if actual, expected := describeKey(imported, key), describeKey(source, key); actual != expected {
+			t.Errorf("%s has %s, expected %s", key, actual, expected)
+		}
+	}
+}
+
+func TestImportedSmallLeaseExpiresBeforeLargeLeases(t *testing.T) {
+	t.Parallel()
+	const largeLeaseCount, keyCount = 4, 28_000
+	source := newMachineWithLeases(t, largeLeaseCount+1)
+	for index := range int64(keyCount) {
+		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: fmt.Append(nil, "data", index), Lease: 1 + index%largeLeaseCount})
+	}
+	requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock"), Lease: largeLeaseCount + 1})
+	imported := exportAndImport(t, source)
+	imported.BeginEntry(2, 1, 11*time.Second)
+	if _, isFound, _ := imported.GetStore().GetLatest([]byte("lock")); isFound {
+		t.Error("a lease with one key exists after the first entry, 1 s after its deadline")
+	}
+}
