@@ -81,6 +81,16 @@ A leader of `237f258` records no verification. A member that starts without one 
 
 **Tests.** `TestUnseenProcessOfEarlierReleaseCountsTowardNoMajority`, whose six cases each committed a write before, `TestQuarantineOfIdleConnectionEndsAfterCatchUp` and `TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified`.
 
+## A quarantine of a replica that had just caught up
+
+A tester (a model) that wrote none of the code saw an upgraded leader ignore the probes of a healthy replica of `0f4185e` for 1 s, and advise to stop it.
+The leader had started the verification between the hellos of two connections. The replica caught up through the first, and was verified before it sent a message on the second.
+
+**Fix.** If the peer has a connection that is not quarantined, a dropped message closes the quarantined ones at once, without the warning, and the next hello decides. That happens once per timeout.
+Nothing is accepted that was refused before. Rejected: trusting an incarnation that was once unverified, because that process can have been replaced since.
+
+**Test.** `TestQuarantineEndsBeforeTimeoutAfterCatchUpOnOtherConnection`.
+
 ## What remains
 
 - The former process and a peer of an earlier release are a majority of three without any upgraded replica. No new code runs there.

@@ -106,6 +106,17 @@ func (n *Node) WithdrawProposal(id ProposalID) (leaderID MemberID) {
 	return n.follower.leaderID
 }
 
+// GetPendingRecipient returns the other member that has not accepted id and may still receive its payload, or zero.
+func (n *Node) GetPendingRecipient(id ProposalID) MemberID {
+	switch p := &n.proposals; {
+	case id.Term != n.term:
+		return n.queuedProposalLeaders[id.Term]
+	case len(p.unaccepted) == 0 || id.Sequence < p.unaccepted[0].Index || (id.Sequence > p.queuedSequence && id.Sequence <= p.withdrawnSequence):
+		return 0
+	}
+	return n.follower.leaderID
+}
+
 // recordQueuedProposals must precede the end of a term, whose leader can go on committing with a majority that has not heard of the next.
 func (n *Node) recordQueuedProposals() {
 	committedTerm := n.log.getTerm(n.commitIndex)

@@ -35,6 +35,9 @@ type Transport interface {
 	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
 	// ResetConnection discards the frames of Send and SendInBackground that have not reached the member. It must not block.
 	ResetConnection(to raft.MemberID)
+	// IsUnreachable reports whether the path to the member has failed, as opposed to the member being slow.
+	// It may need repeated calls to detect that, and must not block.
+	IsUnreachable(id raft.MemberID) bool
 	// SetMembership names the members to connect to.
 	SetMembership(membership raft.Membership)
 }

@@ -77,6 +77,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.node.EnableVersion3()
 	}
 
+	c.proposer.withdrawCanceled(c.node, c.config.Transport, now.Boot)
 	for index := range c.inputs.frames {
 		c.handleFrame(&c.inputs.frames[index])
 	}

@@ -186,6 +186,15 @@ func (g *ProposalGroup) dropFailedCommands(handleDrop func(index int, c *groupCo
 	}
 }
 
+func (g *ProposalGroup) hasCanceledCommand() bool {
+	for index := range g.commands {
+		if !g.commands[index].isDropped() && g.waiter.IsCanceled(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // markCanceledCommands gives ErrCanceled to the commands that their clients have canceled.
 func (g *ProposalGroup) markCanceledCommands() (hasCanceled bool) {
 	for index := range g.commands {

@@ -14,6 +14,8 @@ const (
 	// maxLargeBytes bounds the large commands that are proposed and not committed. Further ones wait in the
 	// proposer, where other commands overtake them, instead of in the disks' and the network's queues.
 	maxLargeBytes = 2 << 20
+	// cancellationCheckInterval spaces the calls of Transport.IsUnreachable, which makes system calls.
+	cancellationCheckInterval = 5 * time.Millisecond
 )
 
 // proposal describes the groups that will become one log entry.
@@ -36,6 +38,8 @@ type proposer struct {
 	proposed  []*ProposalGroup
 	// largeBytes is the sum over proposals.
 	largeBytes int
+
+	nextCancellationCheckTime time.Duration
 
 	// version is the applied cluster version.
 	version fsm.Version
@@ -189,6 +193,35 @@ func (p *proposer) abandonThrough(term uint64) {
 	p.admission.failGroups(ErrOutcomeUnknown, p.removeProposalsBelow(term+1)...)
 }
 
+// withdrawPayload keeps pending from reaching the leader. The remaining groups of all unaccepted proposals are proposed again.
+func withdrawPayload(node *raft.Node, transport Transport, pending *proposal) {
+	if leaderID := node.WithdrawProposal(pending.id); leaderID != 0 {
+		transport.ResetConnection(leaderID)
+	}
+}
+
+// withdrawCanceled withdraws the proposals with a canceled command whose leader is unreachable.
+// With a reachable leader, that would let one client's cancellations delay all other writes.
+func (p *proposer) withdrawCanceled(node *raft.Node, transport Transport, now time.Duration) {
+	if now < p.nextCancellationCheckTime {
+		return
+	}
+	p.nextCancellationCheckTime = now + cancellationCheckInterval
+	var checkedID raft.MemberID
+	isUnreachable, remaining := false, p.proposed
+	for index := range p.proposals {
+		pending := &p.proposals[index]
+		groups := remaining[:pending.groupCount]
+		remaining = remaining[pending.groupCount:]
+		if id := node.GetPendingRecipient(pending.id); id != checkedID {
+			checkedID, isUnreachable = id, id != 0 && transport.IsUnreachable(id)
+		}
+		if isUnreachable && slices.ContainsFunc(groups, (*ProposalGroup).hasCanceledCommand) {
+			withdrawPayload(node, transport, pending)
+		}
+	}
+}
+
 // failTimedOut fails the groups whose deadline has passed.
 func (p *proposer) failTimedOut(node *raft.Node, transport Transport, now time.Duration) {
 	remaining := p.proposed
@@ -201,9 +234,7 @@ func (p *proposer) failTimedOut(node *raft.Node, transport Transport, now time.D
 			p.proposed = append(p.proposed, groups...)
 			continue
 		}
-		if leaderID := node.WithdrawProposal(pending.id); leaderID != 0 {
-			transport.ResetConnection(leaderID)
-		}
+		withdrawPayload(node, transport, pending)
 		pending.groupCount = 0
 		for _, g := range groups {
 			for priority, cost := range g.costs {

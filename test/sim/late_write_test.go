@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 )
 
 func TestWriteThatTimedOutOnIsolatedFollowerNeverCommits(t *testing.T) {
@@ -128,4 +129,43 @@ func TestWriteThatTimedOutInConnectionOfEarlierTermNeverCommits(t *testing.T) {
 		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
 		s.candidates = nodes
 	})
+}
+
+func TestWriteCanceledOnIsolatedFollowerNeverCommits(t *testing.T) {
+	for _, action := range []linkAction{actionDrop, actionHold} {
+		if isCanceledWriteCommitted(t, action, true) {
+			t.Errorf("with link action %d, the canceled write took effect", action)
+		}
+	}
+}
+
+// The follower cannot tell this partition from a slow leader: see journal/canceled-write.md.
+func TestKnownIssueWriteCanceledInUndetectedPartitionCommits(t *testing.T) {
+	testutil.ExpectFailure(t)
+	if isCanceledWriteCommitted(t, actionHold, false) {
+		t.Error("the canceled write took effect")
+	}
+}
+
+// isCanceledWriteCommitted cancels the second of three writes in a partition of 350 ms. The others must succeed in order.
+func isCanceledWriteCommitted(t *testing.T, action linkAction, reportsUnreachable bool) (isCommitted bool) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		follower, late := nodes[1], &write{key: "late"}
+		s.network.reportsUnreachable = reportsUnreachable
+		s.network.isolateNodes(action, follower)
+		first, canceled := follower.submitWrite(&write{key: "key"}), follower.submitWrite(late)
+		s.runFor(200 * time.Millisecond)
+		last := follower.submitWrite(&write{key: "key"})
+		s.runFor(50 * time.Millisecond)
+		canceled.isCanceled = true
+		s.runFor(100 * time.Millisecond)
+		s.network.healLinks()
+		s.network.releaseHeld()
+		s.waitUntil("the other writes", func() bool { return first.hasSucceeded() && last.hasSucceeded() })
+		if last.revision <= first.revision {
+			reportViolation("schedule", "the last write has revision %d, expected above %d", last.revision, first.revision)
+		}
+		isCommitted = isCommitted || late.revision != 0
+	})
+	return isCommitted
 }

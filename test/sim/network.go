@@ -53,6 +53,8 @@ type network struct {
 	isOrdered bool
 	// links holds the action for each sender and recipient index.
 	links [maxNodeCount][maxNodeCount]linkAction
+	// reportsUnreachable lets senders detect the links that do not deliver.
+	reportsUnreachable bool
 	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
 	intercept func(*raft.Message) linkAction
 	// omitsCommitBound, if set, selects the messages whose sender or recipient acts as the first release, which has no commit bound.
@@ -73,6 +75,11 @@ func (t transport) ResetConnection(to raft.MemberID) {
 	w.held = slices.DeleteFunc(w.held, func(e *envelope) bool {
 		return e.from == t.node && e.to.id == to && e.lane == laneEntries && e.stream == nil
 	})
+}
+
+func (t transport) IsUnreachable(id raft.MemberID) bool {
+	w := &t.node.cluster.network
+	return w.reportsUnreachable && w.links[t.node.id-1][id-1] != actionDeliver
 }
 
 func (t transport) Send(to raft.MemberID, frame []byte) { t.sendFrame(laneEntries, to, frame) }

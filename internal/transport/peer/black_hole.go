@@ -28,7 +28,12 @@ type blackHoleDetector struct {
 }
 
 func (d *blackHoleDetector) recordFailure(control *connection, now, timeout time.Duration) {
-	d.hasRepeated = control == d.control && (d.hasRepeated || now-d.failureTime < repeatedFailureFactor*timeout)
+	// A stall lasts about one timeout. A peer's ResetConnection ends all connections at once, and they fail here in any order.
+	minStallDuration, interval := timeout/4, now-d.failureTime
+	if control != nil && now-control.startTime < minStallDuration {
+		return
+	}
+	d.hasRepeated = control == d.control && (d.hasRepeated || (interval > minStallDuration && interval < repeatedFailureFactor*timeout))
 	d.control, d.failureTime = control, now
 }
 

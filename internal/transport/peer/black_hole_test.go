@@ -56,3 +56,22 @@ func TestLinkUsesSmallSegmentsWhenHelloIsDropped(t *testing.T) {
 	first.ResetConnection(2)
 	first.waitForDelivery(t, second, "after the reset")
 }
+
+func TestResetOfBothConnectionsIsOneFailure(t *testing.T) {
+	var detector blackHoleDetector
+	control := &connection{}
+	for _, now := range []time.Duration{time.Minute, time.Minute + time.Millisecond, time.Minute + time.Second} {
+		if detector.recordFailure(control, now, time.Second); detector.hasRepeated != (now == time.Minute+time.Second) {
+			t.Errorf("after the failure at %v, hasRepeated is %t", now, detector.hasRepeated)
+		}
+	}
+}
+
+func TestFailureJustAfterNewControlConnectionIsIgnored(t *testing.T) {
+	var detector blackHoleDetector
+	control := &connection{startTime: time.Minute}
+	detector.recordFailure(control, time.Minute+time.Millisecond, time.Second)
+	if detector.recordFailure(control, time.Minute+time.Second, time.Second); detector.hasRepeated {
+		t.Error("hasRepeated is true, although the control connection has outlasted only one stall")
+	}
+}

@@ -6,7 +6,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/reactor"
 )
 
@@ -16,6 +18,8 @@ type connection struct {
 	stream reactor.Conn
 	socket socket
 	remote hello
+	// startTime is a result of clock.ReadMonotonic.
+	startTime time.Duration
 	// quarantine.go describes these two.
 	isQuarantined, hasDroppedMessage atomic.Bool
 
@@ -40,7 +44,7 @@ type connection struct {
 
 // newConnection takes ownership of conn, and closes it when ctx ends.
 func newConnection(ctx context.Context, conn net.Conn) *connection {
-	c := &connection{stream: reactor.Conn{Conn: conn}}
+	c := &connection{stream: reactor.Conn{Conn: conn}, startTime: clock.ReadMonotonic()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	return c

@@ -50,6 +50,8 @@ type link struct {
 	disconnected chan struct{}
 	// snapshotFetches passes the connections that the peer has dialed for a snapshot to the transfer that waits for one.
 	snapshotFetches chan *connection
+	// earlyClose limits closeOutdatedConnections.
+	earlyClose rate.Sometimes
 
 	mutex       sync.Mutex
 	connections [2]*connection
@@ -58,6 +60,7 @@ type link struct {
 	// lastAddress is the peer's most recent known address.
 	lastAddress string
 	blackHole   blackHoleDetector
+	silence     silenceSample
 }
 
 // newLink requires the transport's mutex.
@@ -69,6 +72,7 @@ func newLink(t *Transport, id raft.MemberID, purpose purpose) *link {
 		logger:          t.options.Logger.With("member", fmt.Sprintf("%x", id)),
 		disconnected:    make(chan struct{}, 1),
 		snapshotFetches: make(chan *connection),
+		earlyClose:      rate.Sometimes{Interval: t.options.Timeout},
 	}
 	if t.identity.MemberID < id {
 		l.preferred = directionOutgoing

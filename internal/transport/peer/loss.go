@@ -33,12 +33,18 @@ func (e *lossEstimator) recordCounters(totalSentCount, totalLostCount uint32) fl
 
 // measureLoss runs once per tick. It omits the retransmissions that the peer has reported as duplicates.
 func (c *connection) measureLoss() (lossRatio float64) {
-	_ = c.socket.runIfOpen(func() error { // A closed connection has no loss.
-		info, err := unix.GetsockoptTCPInfo(c.socket.stream.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil {
-			lossRatio = c.loss.recordCounters(info.Data_segs_out, info.Total_retrans-info.Dsack_dups)
-		}
+	info, err := c.readTCPInfo()
+	if err != nil {
+		// A closed connection has no loss.
+		return 0
+	}
+	return c.loss.recordCounters(info.Data_segs_out, info.Total_retrans-info.Dsack_dups)
+}
+
+func (c *connection) readTCPInfo() (info *unix.TCPInfo, err error) {
+	err = c.socket.runIfOpen(func() error {
+		info, err = unix.GetsockoptTCPInfo(c.socket.stream.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
 	})
-	return lossRatio
+	return info, err
 }

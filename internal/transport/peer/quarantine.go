@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/raft"
@@ -29,12 +30,33 @@ func (t *Transport) deliverFrame(r *receiver, payload []byte) {
 	if c.isQuarantined.Load() {
 		var message raft.Message
 		if message.Decode(payload) != nil || message.IsVerified {
-			c.hasDroppedMessage.Store(true)
+			if l := (*t.links.Load())[r.from]; l != nil {
+				l.closeOutdatedConnections()
+			}
+			if c.ctx.Err() == nil {
+				c.hasDroppedMessage.Store(true)
+			}
 			return
 		}
 		c.isQuarantined.Store(false)
 	}
 	t.handler.ReceiveFrame(r.from, payload)
+}
+
+// closeOutdatedConnections closes the quarantined connections before their timeout if the peer has another, through which it may just have been verified.
+// The next hello decides. It acts once per timeout, so that a replaced process does not dial in a loop, and is still logged.
+func (l *link) closeOutdatedConnections() {
+	connections := l.listAllConnections()
+	if !slices.ContainsFunc(connections, func(c *connection) bool { return !c.isQuarantined.Load() }) {
+		return
+	}
+	l.earlyClose.Do(func() {
+		for _, c := range connections {
+			if c.isQuarantined.Load() {
+				c.cancel(errQuarantined)
+			}
+		}
+	})
 }
 
 // closeIfQuarantined makes the peer send another hello, because it may have caught up through another connection.

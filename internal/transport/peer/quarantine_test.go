@@ -2,6 +2,7 @@ package peer
 
 import (
 	"testing"
+	"time"
 
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
@@ -54,5 +55,36 @@ func TestEarlierReleaseBehindVerificationGetsNoEntriesUntilItIsUnverified(t *tes
 	testutil.WaitUntil(t, "a verified message is delivered", func() bool {
 		legacy.Send(1, []byte(verified))
 		return local.hasFrame(verified)
+	})
+}
+
+// The leader starts the verification between the hellos of two connections, and the peer is verified before it uses the second.
+func TestQuarantineEndsBeforeTimeoutAfterCatchUpOnOtherConnection(t *testing.T) {
+	t.Parallel()
+	nodes, membership := newNodes(t, 2)
+	local, legacy := nodes[0], nodes[1]
+	for _, node := range nodes {
+		node.options.SupportedVersion, node.options.Timeout = controlVersion, time.Hour
+	}
+	legacy.state.log, legacy.state.membership = raft.LogSummary{LastTerm: 1, LastIndex: 9}, membership[1:]
+	legacy.options.Identity = raft.Identity{ClusterID: testClusterID, MemberID: 2, Name: legacy.member.Name, Membership: membership[1:]}
+	legacy.openTransport(t)
+	legacy.processID = 0
+	legacy.Start(legacy)
+	local.startMember(t, testClusterID, membership)
+	local.waitForDelivery(t, legacy, "before the verification")
+	local.updateState(func(state *nodeState) { state.log.Verifications = []raft.Verification{{ID: 2, Term: 1, Index: 10}} })
+	testutil.RequireNoError(t, local.savePromise(controlVersion))
+	testutil.WaitUntil(t, "the control connection is quarantined", func() bool {
+		c := (*local.links.Load())[2].control.active.Load()
+		return c != nil && c.isQuarantined.Load() && (*legacy.links.Load())[1].control.active.Load() != nil
+	})
+
+	legacy.updateState(func(state *nodeState) { state.log.LastIndex = 10 })
+	verified := encodeMessage(raft.Message{Type: raft.MessageAppendResponse, IsVerified: true})
+	testutil.WaitUntil(t, "a verified message is delivered", func() bool {
+		legacy.SendControl(1, []byte(verified))
+		c := (*local.links.Load())[2].control.active.Load()
+		return local.hasFrame(verified) && c != nil && !c.isQuarantined.Load()
 	})
 }

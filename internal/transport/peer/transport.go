@@ -175,7 +175,12 @@ func (t *Transport) SendControl(to raft.MemberID, frame []byte) {
 // ResetConnection closes the connections of Send to the member, with their unsent frames. The link then dials again.
 func (t *Transport) ResetConnection(to raft.MemberID) {
 	if l := (*t.links.Load())[to]; l != nil {
-		for _, c := range l.listConnections() {
+		connections := l.listConnections()
+		if l.isSilent() {
+			// If the control connection outlasted two resets, both ends would infer a black hole.
+			connections = l.listAllConnections()
+		}
+		for _, c := range connections {
 			c.cancel(errors.New("a write has timed out before the peer accepted it"))
 		}
 	}
