@@ -221,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |
+| [canceled-write](canceled-write.md) | A write committed after its client's deadline |
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
 | [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |

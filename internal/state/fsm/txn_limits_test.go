@@ -187,8 +187,8 @@ func TestQuotaCountOfWritesIsChargedAndBounded(t *testing.T) {
 	if remainingCost := maxOverrunCost - Cost(m.costBuckets.overrun/overrunRefillTime); remainingCost < MaxWriteCost {
 		t.Errorf("other writes may exceed their estimates by %d, expected at least %d", remainingCost, MaxWriteCost)
 	}
-	for step := range time.Duration(6) {
-		m.setLogTime((2 + step) * time.Second)
+	for step := range 6 {
+		m.setLogTime(time.Duration(2+step) * time.Second)
 	}
 	m.requireErrorText(buildPut("a/00001", 0), "<nil>")
 }
