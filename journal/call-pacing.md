@@ -49,4 +49,6 @@ With that, the small calls on 150 KB/s had cost 5 to 7 leases. Without it they c
 Pacing also left the first second of a burst unprotected, so it lost leases at 15 times a link, and with replicas that barely served their normal load it lost about as many as before.
 Only a standing stream limit could bound that second, and [some clients break at any limit](stream-limit-breaks-grpcio.md). The code is in commit `4b9e6745`.
 
-**Tests.** test/overload: `KnownIssueSmallCallsOnLinkThatDropsPacketsEndSessions`, `KnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions`.
+**Since then** links are [paced on other evidence](link-congestion.md).
+
+**Test.** test/overload: `KnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions`.

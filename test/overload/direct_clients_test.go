@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -64,9 +65,16 @@ func shapeLink(t *testing.T, address string, bytesPerSecond int) {
 	}
 }
 
-// Two calls of each client exceed the link's queue, so the call window leaves TCP backing off (journal/call-pacing.md).
-func TestKnownIssueSmallCallsOnLinkThatDropsPacketsEndSessions(t *testing.T) {
+// Two calls of each client exceed the link's queue, so a call window alone leaves TCP backing off (journal/link-congestion.md).
+func TestSmallCallsOnLinkThatDropsPacketsLoseNoLease(t *testing.T) { overloadLinkWithSmallCalls(t) }
+
+// Clients with the user agent of gRPC's C-core get no stream limit, and so no pacing.
+func TestKnownIssueSmallCallsOfCCoreClientsOnFullLinkEndSessions(t *testing.T) {
 	testutil.ExpectFailure(t)
+	overloadLinkWithSmallCalls(t, grpc.WithUserAgent("grpc-python/1.83.1 grpc-c/56.0.0"))
+}
+
+func overloadLinkWithSmallCalls(t *testing.T, dialOptions ...grpc.DialOption) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
@@ -75,7 +83,14 @@ func TestKnownIssueSmallCallsOnLinkThatDropsPacketsEndSessions(t *testing.T) {
 	const clientCount, ttlSeconds, linkBytesPerSecond, callRate = 80, 10, 100_000, 900
 	c := cluster.Start(t, cluster.Options{UseTLS: true})
 	address := c.StartProxy().ClientAddress
-	clients := startDirectClients(t, c, clientCount, ttlSeconds, address)
+	config := c.BuildClientConfig(address)
+	config.DialOptions = append(config.DialOptions, dialOptions...)
+	var clients directClients
+	for range clientCount {
+		client := testutil.RequireResult(clientv3.New(config))(t)
+		t.Cleanup(func() { client.Close() })
+		clients = append(clients, testutil.RequireResult(concurrency.NewSession(client, concurrency.WithTTL(ttlSeconds)))(t))
+	}
 	testutil.RequireResult(clients[0].Client().Put(t.Context(), "config", strings.Repeat("v", 200)))(t)
 	shapeLink(t, address, linkBytesPerSecond)
 	t.Logf("%.0f of %d calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, clients.sendSmallCall), callRate)

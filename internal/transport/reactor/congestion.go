@@ -24,3 +24,9 @@ func SetCongestionControl(_, _ string, conn syscall.RawConn) error {
 func ListenTCP(address string) (net.Listener, error) {
 	return (&net.ListenConfig{Control: SetCongestionControl}).Listen(context.Background(), "tcp", address)
 }
+
+// UseLinearTimeouts keeps the first retransmissions from backing off while fewer than four segments are in flight.
+func (s *Stream) UseLinearTimeouts() {
+	// A Unix socket has no such option.
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+}

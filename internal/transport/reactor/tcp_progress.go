@@ -42,7 +42,7 @@ func (s *Stream) ReadOutputState() (state OutputState) {
 		return state
 	}
 	state.QueuedBytes, _ = unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // It is 0 after an error.
-	state.QueueingDelay = (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
+	state.QueueingDelay = getQueueingDelay(info)
 	if info.Unacked == 0 {
 		// A full queue of this machine has dropped the output.
 		state.IsCongested = info.Notsent_bytes > 0 && info.Snd_wnd >= min(info.Notsent_bytes, info.Snd_mss)
@@ -50,4 +50,32 @@ func (s *Stream) ReadOutputState() (state OutputState) {
 		state.IsCongested = info.Ca_state != stateOpen || state.QueueingDelay >= 2*AcknowledgmentDelay
 	}
 	return state
+}
+
+func getQueueingDelay(info *unix.TCPInfo) time.Duration {
+	return (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
+}
+
+// PacketCounts holds the kernel's counters of a connection's data segments. They wrap around.
+type PacketCounts struct {
+	// SentCount includes retransmissions, and what a full queue of this machine has dropped.
+	SentCount uint32
+	// LostCount of those are neither delivered nor in flight. It falls if a retransmission proves spurious.
+	LostCount                      uint32
+	ReceivedCount, OutOfOrderCount uint32
+	// QueueingDelay is that of OutputState.
+	QueueingDelay time.Duration
+}
+
+// ReadPacketCounts returns the zero value for a Unix socket, and if the kernel does not count deliveries.
+func (s *Stream) ReadPacketCounts() PacketCounts {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Delivered == 0 {
+		return PacketCounts{}
+	}
+	inFlightCount := info.Unacked - info.Sacked - info.Lost + info.Retrans
+	return PacketCounts{
+		SentCount: info.Data_segs_out, LostCount: info.Data_segs_out - info.Delivered - inFlightCount,
+		ReceivedCount: info.Data_segs_in, OutOfOrderCount: info.Rcv_ooopack, QueueingDelay: getQueueingDelay(info),
+	}
 }

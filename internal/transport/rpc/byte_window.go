@@ -22,6 +22,8 @@ const (
 	byteLimitDuration                               = 10 * time.Second
 	// A slow round is followed by a pause of its delay, up to maxPauseDuration, because many connections fill a link even at minByteWindow.
 	maxPauseDuration = time.Second
+	// Without a congestion a delay may belong to the path, so a round may exceed the base by maxRoundDelay.
+	maxRoundDelay = time.Second
 	// A round trip that exceeds the base by less than minQueueingDelay has met no queue.
 	minQueueingDelay = 40 * time.Millisecond
 )
@@ -35,6 +37,11 @@ type byteWindow struct {
 	sentBytes, grantedBytes int
 	probeTime               time.Duration
 	isProbing               bool
+	probe                   probeState
+	// minDelay is the least since a congestion was reported. The limits have not reduced it, so it belongs to the path.
+	minDelay time.Duration
+	// unreportedBytes are not yet part of the server's offeredLoad.
+	unreportedBytes int
 	// isClientBusy means that the probe is overdue although the link is not slow.
 	isClientBusy bool
 	// The probe is overdue at overdueTime, the next round starts at resumeTime, and the limit ends at endTime. Each may be 0 for never.
@@ -70,6 +77,9 @@ func (s *stream) countBytesLocked(byteCount int) {
 	if !w.isEnabled || s.carriesRenewals {
 		return
 	}
+	if w.unreportedBytes += byteCount; w.unreportedBytes >= unprobedBytes {
+		c.reportLoadLocked(clock.ReadMonotonic())
+	}
 	if w.sentBytes += byteCount; w.size != 0 && w.sentBytes >= w.size {
 		c.sendByteProbeLocked()
 	} else if w.size == 0 && w.sentBytes >= unprobedBytes {
@@ -97,6 +107,9 @@ func (c *connection) sendByteProbeLocked() {
 	c.output.AppendPing(0, byteWindowPayload)
 	w.isProbing, w.probeTime = true, clock.ReadMonotonic()
 	w.overdueTime = w.probeTime + c.callWindow.baseRoundTripTime + targetRoundTripTime
+	if w.probe = (probeState{}); w.size == 0 {
+		w.probe = probeState{followsBacklog: true, startBytes: c.readTransferredBytesLocked(), outOfOrderCount: c.linkState.counts.OutOfOrderCount}
+	}
 	c.notifyPollerLocked()
 }
 
@@ -109,9 +122,9 @@ func (c *connection) getWindowReduction() int {
 	return c.limits.streamWindowBytes - smallMessageBytes
 }
 
-func (c *connection) startByteLimitLocked(flushQueue *FlushQueue) {
+func (c *connection) startByteLimitLocked(flushQueue *FlushQueue, size int) {
 	if c.byteWindow.size == 0 {
-		c.setByteLimitLocked(flushQueue, initialByteWindow)
+		c.setByteLimitLocked(flushQueue, size)
 	}
 }
 
@@ -185,13 +198,27 @@ func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 	if w.isProbing, w.isClientBusy, w.overdueTime = false, false, 0; !wasProbing {
 		return
 	}
-	if c.callWindow.recordRoundTrip(now, now-w.probeTime, flushQueue.GetInputDelay()); w.size == 0 {
-		return
+	c.callWindow.recordRoundTrip(now, now-w.probeTime, flushQueue.GetInputDelay())
+	l, delay := &c.server.linkCongestion, now-w.probeTime-c.callWindow.baseRoundTripTime-flushQueue.GetInputDelay()
+	if w.minDelay = min(w.minDelay, max(delay, 0)); delay >= minQueueingDelay && !w.probe.isLate {
+		// A probe counts by its duration, because short rounds are many.
+		weight := min(delay.Seconds()/maxRoundDelay.Seconds(), 1)
+		l.addSample(&l.lateByteProbes, lateByteThreshold, now, 0, weight)
+		l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, 0, weight)
 	}
-	switch delay := now - w.probeTime - c.callWindow.baseRoundTripTime - flushQueue.GetInputDelay(); {
-	case delay < minQueueingDelay || wasClientBusy:
+	isCongested := c.isCongestedSince(now-congestionMemory) || l.backlogTime.isAfter(now-2*minLimitDuration) || l.recurrenceTime.isAfter(now-byteLimitDuration)
+	isDraining := c.isCongestedSince(w.probeTime) || (delay >= minQueueingDelay && l.backlogTime.isAfter(now-drainDuration))
+	switch {
+	case w.size == 0:
+		return
+	case wasClientBusy || (delay < max(w.minDelay*5/4, minQueueingDelay) && !isDraining):
 		w.size *= 2
-	case delay > targetRoundTripTime:
+	case !isCongested:
+		// The rounds approach 1.5 times maxRoundDelay.
+		if w.size = max(min(int(time.Duration(w.size)*maxRoundDelay*3/2/delay), 2*w.size), minByteWindow); delay > maxRoundDelay || l.backlogTime.isAfter(now-congestionMemory) {
+			w.endTime = now + byteLimitDuration
+		}
+	case isDraining || delay > w.minDelay+targetRoundTripTime:
 		w.size = max(w.size/2, minByteWindow)
 		w.sentBytes, w.grantedBytes, w.resumeTime, w.endTime = w.size, w.size, now+min(delay, maxPauseDuration), now+byteLimitDuration
 		c.socket.ScheduleTimer(w.resumeTime)

@@ -176,9 +176,7 @@ func TestRoundsGrowAfterLastingRiseOfLatency(t *testing.T) {
 	peer.requireResponseWithinRounds(t, 30, peer.delayFrame)
 }
 
-// Until the base has risen, a longer path looks like a queue.
-func TestKnownIssueRiseOfLatencySlowsLargeResponses(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestRiseOfLatencyDoesNotSlowLargeResponses(t *testing.T) {
 	t.Parallel()
 	peer, _ := startLimitedPeer(t)
 	// Rounds that double from the start carry the response in six.

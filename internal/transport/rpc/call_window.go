@@ -50,6 +50,9 @@ type callWindow struct {
 	dueTime time.Duration
 	// isProbeOnly means that the client is never told a lower limit.
 	isProbeOnly bool
+	isClosed    bool
+	pacer       callPacer
+	meanRate    meanRate
 }
 
 // usesCCore recognizes the gRPC library of Python, Ruby, PHP and C++. At a stream limit it fails calls, hangs or spins (journal/stream-limit-breaks-grpcio.md).
@@ -62,18 +65,29 @@ func usesCCore(headers *http2.HeaderList) bool {
 // countCall follows the headers of each call.
 func (c *connection) countCall(flushQueue *FlushQueue) {
 	w := &c.callWindow
-	if w.callCount++; w.callCount%minBusyCallCount != 0 || !c.socket.CarriesRenewals {
+	w.meanRate.countCall(c.socket.GetPollTime())
+	if w.callCount++; w.pacer.rate != 0 && w.callCount >= w.size {
+		c.mutex.Lock()
+		c.endPacedRoundLocked(flushQueue)
+		c.mutex.Unlock()
+	}
+	if w.callCount%minBusyCallCount != 0 || !c.socket.CarriesRenewals {
 		return
 	}
 	now := c.socket.GetPollTime()
 	// Connections usually share their bottleneck, so one slow round trip makes all of them probe.
-	isBusy := now-w.countTime <= maxBusyDuration || w.callCount >= maxUnprobedCallCount || now-time.Duration(c.server.slowProbeTime.Load()) < minLimitDuration
+	isBusy := now-w.countTime <= maxBusyDuration || w.callCount >= maxUnprobedCallCount || c.server.slowProbeTime.isAfter(now-minLimitDuration)
 	w.countTime = now
-	if w.size == 0 && w.unacknowledgedCount == 0 && isBusy && (w.probeTime == 0 || now-w.probeTime >= probeInterval) {
+	if isBusy && c.isWindowProbeDue() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.sendWindowProbeLocked(flushQueue)
 	}
+}
+
+func (c *connection) isWindowProbeDue() bool {
+	w := &c.callWindow
+	return c.socket.CarriesRenewals && w.size == 0 && w.unacknowledgedCount == 0 && (w.probeTime == 0 || c.socket.GetPollTime()-w.probeTime >= probeInterval)
 }
 
 func (c *connection) sendStreamLimitLocked(flushQueue *FlushQueue, streamCount int) {
@@ -90,17 +104,18 @@ func (c *connection) sendWindowProbeLocked(flushQueue *FlushQueue) {
 	streamLimit, timeout := c.server.maxStreamCount, maxRoundTripTime
 	if w.size != 0 {
 		otherCount, carriesRenewals := c.countOtherStreamsLocked()
-		w.isFilled = 2*(w.callCount+c.streams.Count-otherCount) >= w.size
+		w.isFilled = w.pacer.rate == 0 && 2*(w.callCount+c.streams.Count-otherCount) >= w.size
 		if carriesRenewals && (w.isFilled || c.socket.GetPollTime()-w.slowTime < minLimitDuration) {
 			streamLimit, timeout = min(w.size+otherCount, streamLimit), 3*maxRoundTripTime
 			// grpc-go passes a free stream to its oldest waiting call, which is about to expire. An increase of the limit makes all of them compete.
 			c.sendStreamLimitLocked(flushQueue, streamLimit-1)
 		} else {
-			w.size, c.socket.CarriesRenewals = 0, carriesRenewals
+			w.size, w.pacer.rate, c.socket.CarriesRenewals = 0, 0, carriesRenewals
 		}
 	}
 	c.sendStreamLimitLocked(flushQueue, streamLimit)
 	w.callCount, w.probeTime = 0, c.socket.GetPollTime()
+	w.isClosed, w.pacer.openTime = false, w.probeTime
 	w.dueTime = w.probeTime + w.baseRoundTripTime + timeout
 	c.socket.ScheduleTimer(w.dueTime)
 }
@@ -118,10 +133,25 @@ func (c *connection) countOtherStreamsLocked() (streamCount int, carriesRenewals
 // handleWindowTimerLocked sends the next probe, or closes the window until the backlog has drained.
 func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
 	if w := &c.callWindow; w.unacknowledgedCount == 0 {
-		c.sendWindowProbeLocked(flushQueue)
+		if !c.extendPause() {
+			c.sendWindowProbeLocked(flushQueue)
+		}
 	} else {
-		w.dueTime = 0
-		c.server.slowProbeTime.Store(int64(c.socket.GetPollTime()))
+		c.server.slowProbeTime.recordEvent(c.socket.GetPollTime())
+		c.closeCallWindowLocked(flushQueue)
+		c.sampleLinkLocked(flushQueue)
+		c.reportCallProbeLocked(1)
+		if now := c.socket.GetPollTime(); w.pacer.rate != 0 && w.pacer.openTime == 0 && now-w.probeTime < maxPacingPause {
+			// The backlog that precedes the pacing counts for as long as it drains.
+			w.dueTime = now + maxRoundTripTime
+		}
+	}
+}
+
+func (c *connection) closeCallWindowLocked(flushQueue *FlushQueue) {
+	w := &c.callWindow
+	if w.dueTime = 0; !w.isClosed {
+		w.isClosed = true
 		c.sendStreamLimitLocked(flushQueue, 0)
 	}
 }
@@ -142,11 +172,18 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	if w.unacknowledgedCount--; w.unacknowledgedCount > 0 {
 		return
 	}
-	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.dueTime == 0, w.size != 0
+	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.isClosed, w.size != 0
 	// The wait for a saturated poller depends on its number of sockets more than on their calls.
 	target := w.baseRoundTripTime + targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
 	roundTripTime := now - w.probeTime
 	w.recordRoundTrip(now, roundTripTime, flushQueue.GetInputDelay())
+	if roundTripTime <= target {
+		c.reportCallProbeLocked(0)
+	}
+	if w.pacer.rate != 0 {
+		c.handlePacedAckLocked(flushQueue, roundTripTime-flushQueue.GetInputDelay())
+		return
+	}
 	switch {
 	case roundTripTime > target:
 		usedSize := cmp.Or(min(w.size, max(w.callCount, w.size/2)), w.callCount)

@@ -125,7 +125,7 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 		c.startDrainingLocked(flushQueue)
 	}
 	if c.isLimitRequested {
-		c.startByteLimitLocked(flushQueue)
+		c.handleLimitRequestLocked(flushQueue)
 	}
 	c.isNotified, c.isLimitRequested = false, false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())

@@ -23,12 +23,16 @@ type readerState struct {
 	// inflatedBytes were decompressed from the current input.
 	inflatedBytes int
 	callWindow    callWindow
+	linkState     linkState
 	refusalState
 }
 
 // HandleInput implements reactor.Handler.
 func (c *connection) HandleInput(flushQueue *FlushQueue, input []byte) (rest []byte, err error) {
 	c.lastInputTime, c.inflatedBytes = c.socket.GetPollTime(), 0
+	if c.byteWindow.isEnabled {
+		c.countInput(flushQueue)
+	}
 	headers := reactor.GetQueueState[http2.HeaderList](flushQueue)
 	defer c.finishRefusals(flushQueue)
 	remainingBytes := len(input)

@@ -63,6 +63,9 @@ func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) e
 	case f.Kind == h2.FrameRSTStream:
 		s, err := c.findStreamLocked(f.StreamID)
 		if s != nil {
+			if c.byteWindow.size != 0 && s.isUnary && !s.isReceiveClosed {
+				c.server.linkCongestion.reportCanceledRequest(c.socket.GetPollTime())
+			}
 			c.removeStreamLocked(flushQueue, s, c.convertResetCode(s, h2.ErrCode(binary.BigEndian.Uint32(f.Payload))))
 		}
 		return err

@@ -1,18 +1,33 @@
 package rpc
 
 import (
-	"sync"
 	"time"
 
 	"quorate/internal/transport/reactor"
 )
 
 const (
-	// minOverdueCount slow links within minLimitDuration indicate a shared bottleneck.
-	minOverdueCount = 3
+	// Several probes that exceed the base by maxStallDelay indicate a congestion even without a surge.
+	maxStallDelay = 2 * time.Second
+	// An overdue probe is evidence in a surge, after maxRoundDelay, or if under maxStarvedBytes have arrived meanwhile, with gaps.
+	surgeProbeWeight, lateProbeWeight, starvedProbeWeight = 1, 0.65, 0.45
+	maxStarvedBytes                                       = 36 << 10
+	// For drainDuration after such evidence, the limited connections that meet a delay leave the link to the backlogs.
+	drainDuration = 2 * targetRoundTripTime
 	// A limit does not help a connection whose stuck output is below minStuckBytes.
 	minStuckBytes = 4 * initialByteWindow
 )
+
+// probeState describes the last probe of a byteWindow.
+type probeState struct {
+	// followsBacklog means that it was sent without a limit.
+	followsBacklog bool
+	// isLate and isStalled tell how it has been reported to the server's linkCongestion.
+	isLate, isStalled bool
+	// The kernel had transferred startBytes when it was sent, and checkedBytes when it was last overdue.
+	startBytes, checkedBytes int
+	outOfOrderCount          uint32
+}
 
 // hasSlowLinkLocked tells whether an overdue probe waits for the link, or for a busy or paused client (journal/busy-client-throttled.md).
 // A client writes whole frames, so the link has held up the rest of an incomplete one.
@@ -27,36 +42,63 @@ func (c *connection) hasSlowLinkLocked() bool {
 // handleOverdueProbeLocked starts the limit of the byteWindow, unless the client is the cause.
 func (c *connection) handleOverdueProbeLocked(flushQueue *FlushQueue, now time.Duration) {
 	w := &c.byteWindow
-	if w.isClientBusy = !c.hasSlowLinkLocked(); !w.isClientBusy && w.size == 0 {
-		c.startByteLimitLocked(flushQueue)
-		c.server.reportOverdueProbe(now)
+	if w.isClientBusy = !c.hasSlowLinkLocked(); !w.isClientBusy {
+		delay, transferredBytes := now-w.probeTime-c.callWindow.baseRoundTripTime, c.readTransferredBytesLocked()
+		c.reportOverdueProbeLocked(now, delay, transferredBytes)
+		if delay >= maxRoundDelay {
+			c.startByteLimitLocked(flushQueue, min(max(transferredBytes-w.probe.startBytes, initialByteWindow), maxByteWindow))
+		}
+	}
+	if now-w.probeTime >= maxPacingPause && c.server.linkCongestion.congestionTime.isAfter(now-congestionMemory) {
+		// The link has drained by now. Earlier, these retransmissions would fill a long queue with duplicates.
+		c.socket.UseLinearTimeouts()
 	}
 	// The cause of the delay can change.
 	w.overdueTime = now + targetRoundTripTime
 }
 
-// overdueProbes counts a server's overdue probes since startTime.
-type overdueProbes struct {
-	mutex     sync.Mutex
-	startTime time.Duration
-	count     int
+func (c *connection) reportOverdueProbeLocked(now, delay time.Duration, transferredBytes int) {
+	p, l := &c.byteWindow.probe, &c.server.linkCongestion
+	// A backlog that precedes the limits prolongs them while it drains.
+	isCongested := p.followsBacklog && transferredBytes > p.checkedBytes && delay < 2*maxStallDelay && l.backlogTime.isAfter(now-drainDuration)
+	var weight float64
+	switch {
+	case p.isLate:
+	case l.load.isSurging(now):
+		p.isLate, weight = true, surgeProbeWeight
+	case delay >= maxRoundDelay:
+		p.isLate, weight = true, lateProbeWeight
+	case p.followsBacklog && p.checkedBytes == 0 && transferredBytes-p.startBytes < maxStarvedBytes && c.socket.ReadPacketCounts().OutOfOrderCount != p.outOfOrderCount:
+		weight = starvedProbeWeight
+	}
+	if p.checkedBytes = transferredBytes; weight > 0 {
+		isCongested = l.addSample(&l.lateByteProbes, lateByteThreshold, now, weight, 0) || isCongested
+	}
+	if !p.isStalled && delay >= maxStallDelay {
+		p.isStalled, isCongested = true, l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, 1, 1) || isCongested
+	}
+	if isCongested {
+		c.server.reportCongestion(&l.backlogTime, now)
+	}
 }
 
-// reportOverdueProbe limits all connections that renew leases once several are slow. What the others would send
-// before their own probes are overdue can occupy a shared link for seconds. On a fast link, the limit ends within ten round trips.
-func (server *Server) reportOverdueProbe(now time.Duration) {
-	probes := &server.overdueProbes
-	probes.mutex.Lock()
-	defer probes.mutex.Unlock()
-	if now-probes.startTime > minLimitDuration {
-		probes.startTime, probes.count = now, 0
+func (c *connection) readTransferredBytesLocked() int {
+	if c.isClosed {
+		return 0
 	}
-	if probes.count++; probes.count == minOverdueCount {
-		go server.updateConnections(func(c *connection) {
-			if c.byteWindow.isEnabled {
-				c.isLimitRequested = true
-				c.notifyPollerLocked()
-			}
-		})
+	progress, _ := c.socket.ReadTCPProgress() // It is 0 for a Unix socket.
+	return int(progress.ReceivedBytes + progress.AcknowledgedBytes)
+}
+
+// handleLimitRequestLocked follows the start of a congestion, which the connection may not share.
+func (c *connection) handleLimitRequestLocked(flushQueue *FlushQueue) {
+	c.byteWindow.size, c.byteWindow.minDelay = min(c.byteWindow.size, initialByteWindow), minRaisedDelay
+	c.startByteLimitLocked(flushQueue, initialByteWindow)
+	if c.sampleLinkLocked(flushQueue); c.server.linkCongestion.congestionTime.isAfter(c.socket.GetPollTime() - targetRoundTripTime) {
+		c.startPacingLocked(flushQueue)
+		// The responses to the calls in flight would keep the link full, so they wait for one round trip.
+		c.byteWindow.sentBytes = c.byteWindow.size
+		c.sendByteProbeLocked()
+		c.scheduleFlushLocked(flushQueue)
 	}
 }

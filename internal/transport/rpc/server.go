@@ -75,14 +75,14 @@ type Server struct {
 	chargedOutputBytes atomic.Int64
 	isRefusingCalls    atomic.Bool
 	// slowProbeTime is when the probe of a callWindow was last slow.
-	slowProbeTime      atomic.Int64
+	slowProbeTime      eventTime
 	isReclaiming       atomic.Bool
 	_                  cacheline.Padding
 	bufferedInputBytes atomic.Int64
 	// streamBytes is the sum of the connections' charged streams.
 	streamBytes atomic.Int64
 
-	overdueProbes overdueProbes
+	linkCongestion linkCongestion
 
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}

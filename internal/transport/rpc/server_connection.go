@@ -57,6 +57,8 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	c.lastAcceptedStreamID = streamID
 	if s.carriesRenewals {
 		c.byteWindow.isEnabled = true
+	} else if c.byteWindow.isEnabled {
+		c.byteWindow.unreportedBytes += callOverheadBytes
 	}
 	if c.addStreamLocked(s); err == nil {
 		if err = c.reserveStreamLocked(s); err != nil && s.isPlainHTTP {
