@@ -9,6 +9,9 @@
 **Fix.** Each poller has a second upstream connection for separate reads, `RangeStream` and `Snapshot`.
 5 of 5 puts a second now succeed instead of none, both through the test's relay and on a loopback device that the kernel shaped.
 
+The first version opened all connections in turn. A tester (a model) that wrote none of the code found that 16 cores then needed 7.4 s at a round trip of 100 ms, so a reset failed calls.
+All but the first two now open concurrently (`TestProxyOpensUpstreamConnectionsConcurrently`).
+
 **Cost.** A one-core proxy has three connections per upstream instead of two, and opens them in turn. The large response of a write still shares the writes' connection.
 The simulation keeps one connection per poller for both uses.
 

@@ -1,10 +1,13 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/platform/clock"
@@ -76,28 +79,43 @@ func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstr
 	if err != nil {
 		return nil, 0, err
 	}
-	links := &upstreamLinks{control: control}
-	for attemptCount := 0; len(links.data) < 2*p.options.CoreCount; {
-		l, _, err := p.connectLink(ctx, target, len(links.data)%p.options.CoreCount)
-		if err != nil {
-			links.releaseLinks(false)
-			return nil, 0, err
+	data, errs := make([]*link, 2*p.options.CoreCount), make([]error, 2*p.options.CoreCount)
+	// An upstream that cannot accept one data link gets no burst of handshakes.
+	if data[0], errs[0] = p.connectDataLink(ctx, target, 0, control); errs[0] == nil {
+		var attempts sync.WaitGroup
+		for index := 1; index < len(data); index++ {
+			attempts.Go(func() { data[index], errs[index] = p.connectDataLink(ctx, target, index%p.options.CoreCount, control) })
 		}
-		if l.status.Header.ClusterID != control.status.Header.ClusterID || l.status.ProxyID != control.status.ProxyID ||
-			(l.status.Tier == batchrpc.ReplicaTier && l.status.Header.MemberID != control.status.Header.MemberID) {
-			l.releaseReference()
-			if attemptCount++; attemptCount < maxBalancedAttempts {
-				continue
-			}
-			// The probes must describe the process that has the requests.
-			l = control
-			l.referenceCount.Add(1)
-		} else {
+		attempts.Wait()
+	}
+	links := &upstreamLinks{control: control, data: slices.DeleteFunc(data, func(l *link) bool { return l == nil })}
+	if err := cmp.Or(errs...); err != nil {
+		links.releaseLinks(false)
+		return nil, 0, err
+	}
+	for _, l := range links.data {
+		if l != control {
 			links.monitors = append(links.monitors, &linkMonitor{conn: l.conn.(*rpc.ClientConn), executor: control.executor})
 		}
-		links.data, attemptCount = append(links.data, l), 0
 	}
 	return links, latency, nil
+}
+
+// connectDataLink returns a link to the process of control, which the probes describe, or else another reference to control.
+func (p *Proxy) connectDataLink(ctx context.Context, target route.Endpoint, pollerIndex int, control *link) (*link, error) {
+	for range maxBalancedAttempts {
+		l, _, err := p.connectLink(ctx, target, pollerIndex)
+		if err != nil {
+			return nil, err
+		}
+		if l.status.Header.ClusterID == control.status.Header.ClusterID && l.status.ProxyID == control.status.ProxyID &&
+			(l.status.Tier != batchrpc.ReplicaTier || l.status.Header.MemberID == control.status.Header.MemberID) {
+			return l, nil
+		}
+		l.releaseReference()
+	}
+	control.referenceCount.Add(1)
+	return control, nil
 }
 
 // connectLink returns a link on the given poller whose upstream has passed a probe, and the latency of that probe.

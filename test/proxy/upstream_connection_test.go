@@ -150,3 +150,23 @@ func checkPutOnSilentConnection(t *testing.T, valueBytes int) {
 	defer cancel()
 	testutil.RequireResult(client.Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)
 }
+
+// In turn, the 17 connections would take longer than the 5 s after which calls fail.
+func TestProxyOpensUpstreamConnectionsConcurrently(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	var pendingCount atomic.Int64
+	var isConcurrent atomic.Bool
+	address := startRelay(t, c.StartProxy().ClientAddress, func(_ int, client, server net.Conn) {
+		if pendingCount.Add(1) > 2 {
+			isConcurrent.Store(true)
+		}
+		time.Sleep(400 * time.Millisecond)
+		pendingCount.Add(-1)
+		go func() { _, _ = io.Copy(server, client) }()
+		_, _ = io.Copy(client, server)
+	})
+	if c.StartProxyTo([]string{address}, "--cores", "8"); !isConcurrent.Load() {
+		t.Error("the proxy opened at most 2 connections at a time, expected more")
+	}
+}
