@@ -19,7 +19,7 @@ A larger budget for the store's cleaner was tried first, and changed nothing.
 **Failed attempt.** A byte cost of up to eight, for 12 MiB of pending puts, refused four concurrent puts of 1 MiB from one client.
 
 **What remains.** At 128 MiB there is no margin: the resident size, with the program's shared pages, reached 135 MiB, and 148 under fast overwrites of 100 KiB without a cgroup. Pending puts still exceed a small quota (139 MiB of keys under 62).
-The formula for the default quota has no term for watches. [A later attempt](small-memory-limit.md) lowered the peak with the most watches from about 185 MiB to 130.
+The formula for the default quota has no term for watches. [Later fixes](small-memory-limit.md) lowered the peak with the most watches from about 185 MiB to 110.
 
 **Cost.** Below 3 GiB a replica refuses concurrent large puts sooner: at 1 GiB, one client can have about 8 MiB pending. Below 1 GiB less of the log is in flight to each follower. Below 8 GiB a process accepts fewer watches. Below 2 GiB, heavy writes shorten the time for which a watcher can lag behind a compaction.
 

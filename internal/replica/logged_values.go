@@ -29,7 +29,8 @@ func (a *applyStage) collectLoggedValues(entry *raft.Entry, previousRevision int
 		return
 	}
 	// A listed value stays in memory after it is overwritten, and the next capture can be late. The snapshot writes unlisted values itself.
-	if a.loggedValueBytes >= 2*max(a.config.SnapshotLogBytes, a.config.RetainedLogBytes) {
+	// A capture with listed values also stays in memory until their WAL segment is sealed.
+	if a.config.Snapshots.MinimizesMemory || a.loggedValueBytes >= 2*max(a.config.SnapshotLogBytes, a.config.RetainedLogBytes) {
 		return
 	}
 	offset := 0

@@ -49,6 +49,19 @@ func (c *Config) getMaxHistoryExcessBytes() int64 {
 	return min(replica.DefaultMaxHistoryExcessBytes, c.MemoryLimitBytes/128)
 }
 
+// hasSmallMemory reports whether the limit lacks room for what does not scale with the quota: the buffers of
+// many cores, and the overwritten data that a save keeps while it waits for a WAL segment or paces its writes.
+func (c *Config) hasSmallMemory() bool { return c.MemoryLimitBytes < 512<<20 }
+
+// limitCoreCount returns how many of coreCount cores the replica uses.
+func (c *Config) limitCoreCount(coreCount int) int {
+	const limitBytesPerCore = 32 << 20
+	if c.hasSmallMemory() {
+		return min(coreCount, int(c.MemoryLimitBytes/limitBytesPerCore))
+	}
+	return coreCount
+}
+
 // getWatchLimits gives watches at most a quarter of the memory that a full replica with the smallest limit does not need.
 func (c *Config) getWatchLimits() watch.Limits {
 	const fullReplicaBytes, watchesPerMiB = 96 << 20, 512

@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// runMember raises GOMAXPROCS.
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := config.limitCoreCount(runtime.GOMAXPROCS(0))
 	for {
 		if err := runMember(ctx, config, coreCount); !errors.Is(err, errClusterErased) {
 			return err
@@ -178,7 +178,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		MaxPendingBytes:       s.config.getMaxPendingBytes(),
 		SnapshotLogBytes:      s.config.SnapshotLogBytes,
 		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
-		Snapshots:             snapshot.Options{ObserveLoad: s.prefaultForLoad},
+		Snapshots:             snapshot.Options{MinimizesMemory: s.config.hasSmallMemory(), ObserveLoad: s.prefaultForLoad},
 		ObserveSync:           s.syncLatency.Observe,
 		ObserveInstall:        memory.ScheduleRelease,
 		ObserveMembership:     s.recordMembership,

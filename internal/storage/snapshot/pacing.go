@@ -14,6 +14,8 @@ const (
 	// load. A save that is more than maxSmallWriteLagBytes behind uses large ones.
 	maxSmallWriteLagBytes = 4 << 20
 	largeWriteBytes       = 1 << 20
+	// reducedWriteBytes replaces largeWriteBytes with Options.MinimizesMemory.
+	reducedWriteBytes = 256 << 10
 	// On a saturated disk, one file at a time gets a fraction of the WAL's bandwidth, and WAL writes would have to
 	// wait for it. A save that is more than maxSerialLagBytes behind works on several.
 	maxSerialLagBytes = 8 << 20
@@ -33,6 +35,8 @@ type saveSchedule struct {
 	background *vfs.Pacer
 	// exchangeProgress is nil if the save is not paced.
 	exchangeProgress ProgressExchange
+	// isDueAtOnce overrides the result of exchangeProgress.
+	isDueAtOnce bool
 	// totalBytes and completedBytes include the cost of removals.
 	totalBytes     int64
 	completedBytes atomic.Int64
@@ -43,7 +47,7 @@ func (s *Store) newSchedule(totalBytes int64, exchangeProgress ProgressExchange)
 		return &saveSchedule{}
 	}
 	return &saveSchedule{
-		fileSystem: s.fileSystem, exchangeProgress: exchangeProgress, totalBytes: totalBytes,
+		fileSystem: s.fileSystem, exchangeProgress: exchangeProgress, totalBytes: totalBytes, isDueAtOnce: s.minimizesMemory,
 		background: vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
 	}
 }
@@ -52,7 +56,11 @@ func (s *Store) newSchedule(totalBytes int64, exchangeProgress ProgressExchange)
 func (s *saveSchedule) getLagBytes() int64 {
 	completedBytes := s.completedBytes.Load()
 	totalBytes := float64(max(s.totalBytes, completedBytes, 1))
-	return int64(s.exchangeProgress(float64(completedBytes)/totalBytes)*totalBytes) - completedBytes
+	dueShare := s.exchangeProgress(float64(completedBytes) / totalBytes)
+	if s.isDueAtOnce {
+		dueShare = 1
+	}
+	return int64(dueShare*totalBytes) - completedBytes
 }
 
 // selectWriteBytes returns the size limit of the next write.

@@ -65,6 +65,9 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		}
 	}
 	schedule := s.newSchedule(int64(totalBytes), exchangeProgress)
+	if s.minimizesMemory {
+		maxWriteBytes = min(maxWriteBytes, reducedWriteBytes)
+	}
 	var buffers [parallelFileCount][]byte
 	err = schedule.runFileTasks(len(writes), func(worker, task int) error {
 		if buffers[worker] == nil {

@@ -30,6 +30,8 @@ const (
 type Options struct {
 	// BytesPerSecond is the lowest rate of a paced save. The default is 8 MiB/s.
 	BytesPerSecond int64
+	// MinimizesMemory makes every save run at full speed and with small buffers, because it keeps overwritten data in memory until it ends.
+	MinimizesMemory bool
 	// ObserveLoad, if set, receives the size of a snapshot before Load reads it.
 	ObserveLoad func(totalBytes int64)
 }
@@ -55,10 +57,11 @@ func makeChunkKeys(chunks [][]byte) []chunkKey {
 // Store keeps one snapshot in a directory: a file per blob, and a manifest whose atomic
 // replacement commits a snapshot. Its methods exclude each other.
 type Store struct {
-	fileSystem     vfs.FS
-	directory      string
-	bytesPerSecond int64
-	observeLoad    func(totalBytes int64)
+	fileSystem      vfs.FS
+	directory       string
+	bytesPerSecond  int64
+	minimizesMemory bool
+	observeLoad     func(totalBytes int64)
 
 	mutex          sync.Mutex
 	lastFileNumber uint64
@@ -82,7 +85,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 		return nil, err
 	}
 	s := &Store{
-		fileSystem: fileSystem, directory: directory, observeLoad: options.ObserveLoad,
+		fileSystem: fileSystem, directory: directory, minimizesMemory: options.MinimizesMemory, observeLoad: options.ObserveLoad,
 		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
 		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}},
 	}

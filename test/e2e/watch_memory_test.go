@@ -1,4 +1,4 @@
-package knownissues
+package e2e
 
 import (
 	"fmt"
@@ -10,14 +10,21 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueFullReplicaWithMostWatchesExceedsMemoryLimit(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	const limitMiB, valueBytes = 128, 100 << 10
+func TestFullReplicaWithMostWatchesStaysWithinMemoryLimit(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("the race detector's shadow memory is outside the heap")
+	}
+	// It saturates the disk, and so is not parallel.
+	t.Run("100 KiB values", func(t *testing.T) { checkPeakWithMostWatches(t, 128, 100<<10) })
+	t.Run("10 KB values", func(t *testing.T) { checkPeakWithMostWatches(t, 128, 10_000) })
+}
+
+func checkPeakWithMostWatches(t *testing.T, limitMiB uint64, valueBytes int) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}})
 	client := c.NewClient()
 	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(t.Context()))(t)
