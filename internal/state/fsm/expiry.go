@@ -73,8 +73,8 @@ func (m *Machine) markLargeLeases() {
 }
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease
-// expires, a leased key is withdrawn or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
-// while one of them exists, and while auth is enabled, because tokens expire on log time.
+// expires or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
+// while either exists, and while auth is enabled, because tokens expire on log time.
 func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
 	countDeadline := time.Duration(math.MaxInt64)
 	if m.quotas.IsCounting() {
@@ -87,5 +87,5 @@ func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool)
 	if delay := m.costBuckets.expiry - maxExpiryLevel; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)
 	}
-	return min(deadline, countDeadline, m.getWithdrawalDeadline()), true
+	return min(deadline, countDeadline), true
 }

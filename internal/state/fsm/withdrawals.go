@@ -3,7 +3,6 @@ package fsm
 import (
 	"math"
 	"slices"
-	"time"
 
 	"quorate/internal/kv"
 	"quorate/internal/wire"
@@ -56,5 +55,3 @@ func (m *Machine) findWaiters(memberID uint64) []kv.KeyValue {
 		return keyValue.CreateRevision <= oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))]
 	})
 }
-
-func (m *Machine) getWithdrawalDeadline() time.Duration { return math.MaxInt64 }
