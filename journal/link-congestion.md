@@ -55,5 +55,6 @@ Node workers with synchronous tasks of 1 s completed as many calls as on `0f4185
 **Cost.** A connection that renews leases costs up to 20 `getsockopt` calls a second. A paced link carries about half of its capacity in calls, and a call can wait for 4 s in its client.
 
 **Open.** The bold cells. A stream limit of 0 still blocks a client that sends nothing else if its connection dies without a reset. With one free stream instead, grpc-go passes calls at the offered rate.
+Pacing does not cover the CPU: at three times the peak of replicas with under 2% of a core, 29 to 319 of 600 sessions ended in three runs, against 177 and 548 before.
 
 **Tests.** test/overload: `SmallCallsOnLinkThatDropsPacketsLoseNoLease`. rpc: `CongestionNeedsHeavyLossThatLastsOrFollowsSurge`.
