@@ -189,7 +189,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-restart-order](proxy-restart-order.md) | A write of a proxy's former process followed the calls of the next |
 | [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
 | [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
-| [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers, and lost their write order |
+| [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
 | [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |

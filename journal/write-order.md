@@ -35,7 +35,7 @@ PINGs at the start of each connection were rejected: grpcio reads its socket onl
 
 For a slow HTTP/2 connection, a proxy must choose. What it knows about the client is one one-way delay old. A call that arrives on another connection within that delay before W1 is sent may have been made after the client gave up, and nothing in it says so.
 So that call must wait behind W1 until the client has answered, or W1 must wait for a gap in all calls, which a busy proxy never has, or the order is lost. The first lets one distant client delay all others by its round trips, and the second fails its writes.
-A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms. Beyond that, TCP takes the second [for the calls on the same keys](ping-rounds.md).
+A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite`. Taking the second only for calls on the same keys [failed too](ping-rounds.md).
 
 **Still open.** An unnumbered change whose upstream connection ends can still arrive later.
 A change that reaches a frozen upstream, in the 100 ms before the proxy leaves it, holds the later ones until the keepalive ends its connection: `TestKnownIssueChangeOnFrozenUpstreamDelaysLaterChanges`.

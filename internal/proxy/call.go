@@ -66,15 +66,12 @@ type forwardedCall struct {
 	lane          *lane
 	queued        flow.Request[queuedCall]
 	responseBytes int
-	// timeout is the time that a change over TCP had left when it arrived. It is not positive without a deadline.
-	timeout time.Duration
 	// requiredRevision is the result of Session.GetWriteRevision before the latest attempt of a serializable read.
 	requiredRevision int64
 	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
 	dedicatedCost                        int
 	dedicatedClient                      budget.ClientPath
 	streamCount, tokenReplacementCount   int
-	pingRoundCount                       int
 	isInChangeQueue                      bool
 	isWrite, isSerializable, isPointRead bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
@@ -104,14 +101,9 @@ func (a *acceptedCall) RunFlush(flushQueue *rpc.FlushQueue) {
 	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: rpc.RequiresLeader(c.client)}
 	if err := c.classifyRequest(); err != nil {
 		c.failCall(flushQueue, err)
-		return
+	} else {
+		c.admitCall(flushQueue)
 	}
-	if accesses := c.proxy.accesses; accesses != nil && !c.method.isIndependent {
-		if accesses.recordCall(c, flushQueue.ReadClock()); !c.method.isRepeatable {
-			c.timeout, _ = rpc.GetRemainingTime(c.client)
-		}
-	}
-	c.admitCall(flushQueue)
 }
 
 func (c *forwardedCall) classifyRequest() error {
@@ -150,7 +142,7 @@ func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 		// A keepalive stream limits its renewals itself, by flow control.
 		c.startAttempt(flushQueue)
 	case c.isWrite:
-		c.queued.IsHeld = c.needsHold(flushQueue)
+		c.queued.IsHeld = c.needsHold()
 		c.enterLane(flushQueue, c.proxy.writes)
 	case c.fitsBatch():
 		c.queued.Class = flow.ClassUnordered

@@ -49,21 +49,18 @@ type callOrder struct {
 type silentClient struct {
 	startTick int
 	changes   []*position
-	// While isInPingRound, only the end of that round counts as an answer.
-	isInPingRound bool
 }
 
 // position is one wait of a call. The mutex of order guards its fields.
 type position struct {
-	order     *callOrder
-	call      *forwardedCall
-	clientID  uint64
-	startTime time.Duration
+	order    *callOrder
+	call     *forwardedCall
+	clientID uint64
 	// The call expires by its age since firstTick.
 	firstTick, startTick, blockingTicks int
 	// lostCount is the number of the call's earlier positions.
-	lostCount                                 int
-	isConfirmed, isLost, skipsPing, isOverTCP bool
+	lostCount                         int
+	isConfirmed, skipsPing, isOverTCP bool
 }
 
 // hasCalls reports whether any call has a position.
@@ -99,9 +96,6 @@ func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
 func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) {
 	c := p.call
 	p.order, p.clientID, p.startTick = o, c.caller.ClientID, o.tickCount
-	if p.isOverTCP {
-		p.startTime = flushQueue.ReadClock()
-	}
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
 	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
@@ -119,21 +113,14 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) 
 func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 	o := p.order
 	o.mutex.Lock()
-	if !p.isLost {
-		p.isConfirmed = !o.tryStartPingRoundLocked(flushQueue, p)
-	} else if client := o.suspended[p.clientID]; client != nil && !client.isInPingRound {
-		o.resumeClientLocked(flushQueue, p)
+	p.isConfirmed = true
+	if client := o.suspended[p.clientID]; client != nil {
+		delete(o.suspended, p.clientID)
+		for _, lost := range client.changes {
+			o.takePositionLocked(flushQueue, lost.newSuccessor(o.tickCount-p.startTick))
+		}
 	}
 	o.startCallsAndUnlock(flushQueue)
-}
-
-// resumeClientLocked gives new positions to the changes of the connection of answered.
-func (o *callOrder) resumeClientLocked(flushQueue *rpc.FlushQueue, answered *position) {
-	client := o.suspended[answered.clientID]
-	delete(o.suspended, answered.clientID)
-	for _, lost := range client.changes {
-		o.takePositionLocked(flushQueue, lost.newSuccessor(o.tickCount-answered.startTick))
-	}
 }
 
 // newSuccessor returns the next position of a change whose connection has answered after answerTicks. It gets twice that time. If that
@@ -220,7 +207,7 @@ func (o *callOrder) suspendLocked(p *position) {
 		client = &silentClient{startTick: p.startTick}
 		o.suspended[p.clientID] = client
 	}
-	p.isLost, p.firstTick, client.changes = true, min(p.firstTick, client.startTick), append(client.changes, p)
+	p.firstTick, client.changes = min(p.firstTick, client.startTick), append(client.changes, p)
 	o.callCount.Add(-1)
 }
 
@@ -237,7 +224,7 @@ func (o *callOrder) takeExpiredLocked(flushQueue *rpc.FlushQueue) (expired []*po
 	for _, clientID := range slices.Sorted(maps.Keys(o.suspended)) {
 		client := o.suspended[clientID]
 		client.changes = slices.DeleteFunc(client.changes, func(p *position) bool {
-			if p.call.lane != nil && (client.isInPingRound || o.tickCount-client.startTick > creditTicks) && p.call.tryReserveDedicatedCall() {
+			if p.call.lane != nil && o.tickCount-client.startTick > creditTicks && p.call.tryReserveDedicatedCall() {
 				p.call.returnCredit(flushQueue)
 			}
 			hasExpired := o.hasExpiredLocked(p)

@@ -90,8 +90,6 @@ type Proxy struct {
 	keepAlives    keepAliveStreams
 	locks         *lock.Service
 	watches       *feed.Client
-	// accesses is nil if the clients use a Unix socket.
-	accesses *accessTable
 	// readFences is nil unless Serve runs the proxy.
 	readFences *readFences
 	// localConn makes calls that take the same path as those of clients.
@@ -139,9 +137,6 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: drawRandom,
 	})
-	if options.SocketPath == "" {
-		p.accesses = newAccessTable()
-	}
 	if options.LendsIdentity {
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"path"
 	"slices"
 	"testing"
 	"time"
@@ -34,7 +33,8 @@ func TestWriteWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite(t *testin
 	checkOrderOverTCP(t, false)
 }
 
-func TestCanceledWriteOfSlowTCPConnectionDoesNotFollowLaterWrite(t *testing.T) {
+func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite(t *testing.T) {
+	testutil.ExpectFailure(t)
 	t.Parallel()
 	checkOrderOverTCP(t, true)
 }
@@ -67,58 +67,7 @@ func checkOrderOverTCP(t *testing.T, isSlow bool) {
 	}
 }
 
-// runAbandonedChange delivers a change of a slow connection after its client has given up and sendLaterCall
-// has returned, and its cancellation later still. It reports whether the change was executed.
-func runAbandonedChange(t *testing.T, method string, request any, sendLaterCall func(context.Context, pb.KVClient) *pb.ResponseHeader) (isExecuted bool) {
-	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
-	socket, other := dialHeldConn(t, "tcp", proxy.ClientAddress), pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress))
-	conn := newGRPCConn(t, delayedReadConnection{socket, 40 * time.Millisecond}, nil)
-	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: longKey}))(t)
-	socket.sendOutput(0, true)
-	changeCtx, cancelChange := context.WithCancel(ctx)
-	go func() { _ = conn.Invoke(changeCtx, method, request, new(pb.CompactionResponse)) }()
-	testutil.WaitUntil(t, "the request is written", func() bool { return socket.getHeldBytes() > len(longKey) })
-	requestBytes := socket.getHeldBytes()
-	cancelChange()
-	revision := sendLaterCall(ctx, other).Revision
-	socket.sendOutput(requestBytes, true)
-	time.Sleep(1500 * time.Millisecond)
-	socket.sendOutput(socket.getHeldBytes(), false)
-	return testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("last")}))(t).Header.Revision != revision+1
-}
-
-var longKey = append([]byte("prefix/"), make([]byte, 1000)...)
-
-func TestCanceledChangeOfSlowTCPConnectionDoesNotFollowReadOfItsKey(t *testing.T) {
-	t.Parallel()
-	for method, request := range map[string]any{
-		pb.KV_Put_FullMethodName:         &pb.PutRequest{Key: longKey},
-		pb.KV_DeleteRange_FullMethodName: &pb.DeleteRangeRequest{Key: longKey[:len(longKey)-1], RangeEnd: []byte("q")},
-		"/v3lockpb.Lock/Unlock":          &v3lockpb.UnlockRequest{Key: longKey},
-		pb.KV_Txn_FullMethodName:         &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: longKey}}}}},
-	} {
-		t.Run(path.Base(method), func(t *testing.T) {
-			t.Parallel()
-			if runAbandonedChange(t, method, request, func(ctx context.Context, kv pb.KVClient) *pb.ResponseHeader {
-				return testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("prefix/"), RangeEnd: []byte("prefix0")}))(t).Header
-			}) {
-				t.Error("the change was executed after a later read of its key")
-			}
-		})
-	}
-}
-
-func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsWriteOfOtherKey(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	if runAbandonedChange(t, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: longKey}, func(ctx context.Context, kv pb.KVClient) *pb.ResponseHeader {
-		return testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("other")}))(t).Header
-	}) {
-		t.Error("the put was executed after a later put")
-	}
-}
-
-// Some of the puts conflict with the reads, and so wait for PINGs, while the others do not.
+// Only the first puts wait until the connection is measured.
 func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy("--cores", "2"), newContext(t)
@@ -222,14 +171,23 @@ func TestChangesOverTCPOutlastCongestion(t *testing.T) {
 	waitForUnlock()
 }
 
+func TestSilentClientHoldsNoSlotOfLockService(t *testing.T) { checkSlotsOfSilentClient(t, false) }
+
+func TestSilentClientThatHasWrittenHoldsNoSlotOfLockService(t *testing.T) {
+	checkSlotsOfSilentClient(t, true)
+}
+
 // The lock service of a proxy with one core has 128 slots.
-func TestSilentClientHoldsNoSlotOfLockService(t *testing.T) {
+func checkSlotsOfSilentClient(t *testing.T, hasWritten bool) {
 	t.Parallel()
 	const callCount = 130
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy("--cores", "1"), newContext(t)
 	socket := dialHeldConn(t, "tcp", proxy.ClientAddress)
 	conn := newGRPCConn(t, socket, nil)
 	testutil.RequireResult(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
+	if hasWritten {
+		testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
+	}
 	socket.sendOutput(0, true)
 	const keyBytes = 200
 	for range callCount {

@@ -14,8 +14,6 @@ const (
 // ackLatency decides whether a connection is slow, from the latencies of its PINGs.
 type ackLatency struct {
 	pingTime, slowEndTime time.Duration
-	// roundTrip is the lesser of latestLatency and the latency before it.
-	latestLatency, roundTrip time.Duration
 	// One of the counts of consecutive ACKs is 0.
 	lateCount, promptCount int
 	// Without a prompt ACK the path itself is probably long, so the verdict has no lifetime.
@@ -30,8 +28,7 @@ func (a *ackLatency) isSlow(now time.Duration) bool {
 func (a *ackLatency) startSeries() { a.lateCount, a.promptCount = 0, 0 }
 
 func (a *ackLatency) recordAck(now time.Duration) {
-	latency := now - a.pingTime
-	if a.latestLatency, a.roundTrip = latency, min(latency, a.latestLatency); latency > maxAckLatency {
+	if latency := now - a.pingTime; latency > maxAckLatency {
 		if a.lateCount, a.promptCount = a.lateCount+1, 0; a.lateCount >= ackVerdictCount || a.isSlow(a.pingTime) {
 			// The verdict must outlast the next PING.
 			a.slowEndTime = now + slowVerdictLifetime + 2*latency

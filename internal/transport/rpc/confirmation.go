@@ -60,9 +60,8 @@ type confirmations struct {
 	// unread holds the tasks that wait for the poller instead of a PING.
 	unread []Flusher
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
-	ackCount uint64
-	// ackedPingTime is that of the latest answered PING, and confirmedTime that of the one before it.
-	ackedPingTime, confirmedTime time.Duration
+	ackCount      uint64
+	firstPingTime time.Duration
 	// latency gets no ACK of a Unix socket, which is therefore never slow.
 	latency ackLatency
 }
@@ -131,8 +130,9 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	if len(c.confirmations.pending) == 0 {
 		return false
 	}
-	c.confirmations.ackCount++
-	c.confirmations.confirmedTime, c.confirmations.ackedPingTime = c.confirmations.ackedPingTime, c.confirmations.latency.pingTime
+	if c.confirmations.ackCount++; c.confirmations.ackCount == 1 {
+		c.confirmations.firstPingTime = c.confirmations.latency.pingTime
+	}
 	// After the last call of a draining connection, its socket is shut down.
 	c.confirmations.releaseTasks(flushQueue, c.isDraining && c.streams.Count == 0)
 	if isTCP := c.remoteHost != ""; isTCP {
@@ -147,7 +147,7 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 func (c *connection) recordAckLatencyLocked(now time.Duration) {
 	// Some libraries read their socket only during a call. And if the first two PINGs
 	// fit in the time for which a proxy holds other calls, the first write is still confirmed by PINGs.
-	if c.streams.Count == 0 || (c.confirmations.ackCount == confirmationPingCount && now-c.confirmations.confirmedTime <= 4*maxAckLatency) {
+	if c.streams.Count == 0 || (c.confirmations.ackCount == ackVerdictCount && now-c.confirmations.firstPingTime <= 4*maxAckLatency) {
 		c.confirmations.latency.lateCount = 0
 	}
 	if c.confirmations.latency.recordAck(now); !c.confirmations.latency.isSlow(now) {
