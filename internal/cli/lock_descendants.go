@@ -166,11 +166,12 @@ func (b groupBindings) bindDescendants(descendants *descendantSet) {
 func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 // reapChildren returns a channel that receives each stop and the end of childID, and is closed when this process has no descendant.
-func reapChildren(childID int) <-chan syscall.WaitStatus {
+// Unless continuesAfterChild, it is closed at the end of childID, and no further child is reaped.
+func reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStatus {
 	statuses := make(chan syscall.WaitStatus, 1)
 	go func() {
 		defer close(statuses)
-		for {
+		for childID != 0 || continuesAfterChild {
 			var waitStatus syscall.WaitStatus
 			switch processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED, nil); {
 			case errors.Is(err, syscall.ECHILD):
@@ -185,6 +186,13 @@ func reapChildren(childID int) <-chan syscall.WaitStatus {
 		}
 	}()
 	return statuses
+}
+
+// reapExitedChildren does not block.
+func reapExitedChildren() {
+	for processID := 1; processID > 0; {
+		processID, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
+	}
 }
 
 // getExitCode returns what a shell reports for a process that has ended with waitStatus.

@@ -104,7 +104,7 @@ type guard struct {
 func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode exitCodeError) {
 	killLimiter := newKillLimiter()
 	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
-	for statuses := reapChildren(g.commandID); ; {
+	for statuses := reapChildren(g.commandID, true); ; {
 		select {
 		case next, isOpen := <-schedules:
 			// The zero schedule follows the death of `lock`.

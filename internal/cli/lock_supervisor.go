@@ -95,7 +95,7 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 // waitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
 func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError, err error) {
 	defer s.job.reclaimTerminal()
-	statuses, reports := reapChildren(s.guardID), readMessages[guardReport](s.reportPipe)
+	statuses, reports := reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	hasGuardEnded, isFinished := false, false
 	for interrupted, lost := ctx.Done(), s.holder.Context().Done(); !isFinished || !hasGuardEnded; {
@@ -122,6 +122,10 @@ func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError
 			// The processes that a killed guard has left are now children of this one.
 			exitCode, hasGuardEnded, statuses = getExitCode(status), true, nil
 			descendants.rootID, descendants.minStartTime, descendants.processes = os.Getpid(), s.guardStartTime, nil
+		}
+		if hasGuardEnded {
+			// No child is reaped during a scan, which therefore finds at least a zombie while any descendant exists.
+			reapExitedChildren()
 		}
 		now := clock.ReadBootTime()
 		if isOrphaned := hasGuardEnded && reports == nil; !isFinished && (isOrphaned || s.isLost && now >= s.schedule.KillTime) {

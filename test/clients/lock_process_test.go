@@ -81,6 +81,23 @@ func TestLockCommandKillsRespawningDescendant(t *testing.T) {
 	}
 }
 
+// The guard dies before it has bound the chain's group, so `lock` must find processes whose parents exit during its scan.
+func TestLockCommandFindsRespawningDescendantOfKilledGuard(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	for round := range 10 {
+		scriptPath := t.TempDir() + "/step"
+		// Each process inherits the file lock. The chain ends when the test's directory is deleted.
+		testutil.RequireNoError(t, os.WriteFile(scriptPath, []byte(`sh "$0" &`), 0o600))
+		expectExit(t, startCommand(t, c, "lock", "job", "--ttl", "10m", "--",
+			"sh", "-ec", `exec 9<"$0"; flock 9; setsid sh "$0"; kill -KILL $PPID`, scriptPath), 137, "")
+		script := testutil.RequireResult(os.Open(scriptPath))(t)
+		if err := errors.Join(syscall.Flock(int(script.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), script.Close()); err != nil {
+			t.Fatalf("in round %d, a descendant holds the file lock after the release: %v", round, err)
+		}
+	}
+}
+
 func TestLockCommandKeepsScheduleWithStoppedGuard(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

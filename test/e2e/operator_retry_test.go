@@ -156,6 +156,17 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 	c.StartAll()
 }
 
+// Until a member has started, the cluster stores only a hash of its name.
+func TestKnownIssueReplaceByAddressLosesNameOfUnstartedLearner(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	old, replacement := c.AddReplica("reader"), c.AddReplica("reader")
+	requireOutput(t, old.PeerAddress, c.RunQuorate, "member", "add", "--learner", old.Name, old.PeerAddress)
+	requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.PeerAddress, replacement.PeerAddress)
+	testutil.RequireResult(c.RunQuorate("member", "remove", old.Name))(t)
+}
+
 func TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
