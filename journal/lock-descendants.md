@@ -7,6 +7,7 @@
 | A script that starts its successor and exits every few milliseconds survived SIGKILL | The guard signaled the process IDs of one scan of `/proc` | It signals process groups, which is atomic with `fork`, and remembers them between scans |
 | Nothing was signaled while only the guard was stopped | `lock` relied on it | `lock` continues a stopped guard, and also sends SIGKILL itself |
 | A job under `timeout` survived SIGKILL to both processes | The pipe whose closing makes the kernel kill a group existed only for the command's group | The guard looks for new groups every 0.2 s, and gives each a pipe |
+| After SIGKILL to the guard alone, `lock` released the lock beside a process group that was under 0.2 s old | One scan of `/proc` without a descendant counted as their end, but a scan misses a process whose parent is reaped meanwhile | `lock` then reaps only between scans, so a scan finds at least a zombie while any descendant exists |
 | `exec quorate lock` killed a background process of the script | `lock` killed all its children after every end of the guard | It does so only if the guard has not reported the end of all descendants, and spares older processes |
 
 ## A process that cannot be killed
@@ -29,5 +30,5 @@ Only the kernel could prevent that, and each of its means was rejected by reason
 | `PTRACE_O_EXITKILL` | It disables set-user-ID programs and debuggers |
 | A seccomp listener that delays `setsid` and `setpgid` until the group has a pipe | It needs privileges or disables set-user-ID programs, and a nested `lock` cannot have a second listener |
 
-**Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
+**Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandFindsRespawningDescendantOfKilledGuard`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
 `TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard` show what remains.

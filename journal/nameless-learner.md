@@ -16,5 +16,6 @@ drops it, and `MemberList` has no room for it. Removing every nameless learner: 
 **Cost.** Such an ID has 40 random bits instead of 64. A replica of an earlier release ignores the name, so a learner that it adds behaves as before. So does one that `etcdctl` adds.
 
 **Open.** The hash does not yield the name. So `member replace` with such a learner's address or ID prints a start command with that ID as the name. With the name as its argument, it keeps it.
+`TestKnownIssueReplaceByAddressLosesNameOfUnstartedLearner` shows it. Refusing the command would also affect the members that `etcdctl` has added, which have no name to pass.
 
 **Tests.** e2e: `TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts`, `TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName` and `TestInterruptedReplaceWithAnotherAddressRemovesFirstLearner`.

@@ -18,3 +18,7 @@ With eight threads, a second tester lost a third of 666 permitted locks at a rou
 
 **The Go package** lost none of 1,000 permitted sessions beside 1,000 forbidden ones in 17 runs with responses delayed by 0.2 s. With the race detector on saturated cores it lost some in 8 of about 25:
 the burst of streams delayed its probes, and each move canceled them. Most runs tried a rejected lease less often, or 32 at a time, which showed no gain and was dropped. `TestDistantSessionsSurviveRejectedRenewals` has 200 sessions.
+
+**Open in the Go package.** The rejections cause that loss, also without the race detector. On one or two cores, 369 to 3,085 of 5,000 permitted sessions ended beside 5,000 forbidden ones, and none in 4 runs without the revocation.
+Each rejection on the shared stream costs every unanswered lease a stream of its own, which saturates the core. Retrying a rejected lease every 10% of the TTL, and keeping it isolated after a transient error, still lost 380 to 2,580 in 4 of 5 runs, and was dropped.
+`TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions` shows it.

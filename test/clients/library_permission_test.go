@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -16,13 +17,25 @@ import (
 
 func TestDistantSessionsSurviveRejectedRenewals(t *testing.T) {
 	t.Parallel()
+	checkRejectedRenewals(t, 100)
+}
+
+// After a rejection each lease needs its own stream, which saturates a client with one core.
+func TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	checkRejectedRenewals(t, 5000)
+}
+
+// checkRejectedRenewals revokes the permission of deniedCount sessions. As many others must survive.
+func checkRejectedRenewals(t *testing.T, deniedCount int) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	enableWorkerAuth(t, c, "--prefix denied/")
 	backends := newBackends(c)
 	store := openLibrary(t, client.Config{
 		Endpoints: []string{cluster.StartBalancer(t, backends...)}, Username: "worker", Password: "worker", TTL: 15 * time.Second,
 	})
-	var denied, permitted [100]*client.Session
+	denied, permitted := make([]*client.Session, deniedCount), make([]*client.Session, deniedCount)
 	var openers errgroup.Group
 	openers.SetLimit(16)
 	for index := range denied {

@@ -160,7 +160,7 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 func TestKnownIssueReplaceByAddressLosesNameOfUnstartedLearner(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	c := cluster.Start(t, cluster.Options{})
 	old, replacement := c.AddReplica("reader"), c.AddReplica("reader")
 	requireOutput(t, old.PeerAddress, c.RunQuorate, "member", "add", "--learner", old.Name, old.PeerAddress)
 	requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.PeerAddress, replacement.PeerAddress)
