@@ -125,16 +125,28 @@ func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	cluster.WaitForKeyCount(t, c.NewClient(), "second", 1)
 }
 
-// It measures a latency, so it does not run beside other tests.
+// It measures a latency, so it does not run beside other tests, and excludes the disk and the handshakes.
 func TestFirstWritesOfDistantClientsDelayNoOther(t *testing.T) {
-	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--data-dir", testutil.MakeMemoryDirectory(t)}})
+	proxy, ctx := c.StartProxy(), newContext(t)
 	local, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 60_000)}
-	var writers errgroup.Group
-	for range 100 {
+	testutil.RequireResult(local.Put(ctx, put))(t)
+	var readers, writers errgroup.Group
+	var distantConns [100]*grpc.ClientConn
+	for index := range distantConns {
 		socket := testutil.RequireResult(net.Dial("tcp", proxy.ClientAddress))(t)
-		distant := newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil)
+		distantConns[index] = newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil)
+		readers.Go(func() error {
+			_, err := pb.NewKVClient(distantConns[index]).Range(ctx, &pb.RangeRequest{Key: []byte("absent")})
+			return err
+		})
+	}
+	testutil.RequireNoError(t, readers.Wait())
+	for index, distant := range distantConns {
 		writers.Go(func() error {
 			defer distant.Close()
+			// The interval exceeds the CPU time of a put, but is far below the wait for its PINGs.
+			time.Sleep(time.Duration(index) * 10 * time.Millisecond)
 			_, err := pb.NewKVClient(distant).Put(ctx, put)
 			return err
 		})
