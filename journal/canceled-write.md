@@ -14,11 +14,13 @@ The other commands are proposed again in order, and do not fail.
 The first version caused false detections of an MTU black hole, 4 in 6 partitions, because the leader counted each of the reset connections as a stall.
 A failure now counts only a quarter of a timeout after the previous one and after the start of the control connection. 48 partitions then caused none.
 
+Another tester found that a link that is down, or a local firewall, went undetected: the write committed in 24 of 32 runs. The kernel then keeps the data as unsent, which now counts too while the leader's window is open.
+
 **Cost.** Up to four system calls every 5 ms while a proposal is unaccepted, and a handshake and one more commit after such a partition. No format changes.
 Beside 32 writers with deadlines of 1 to 11 ms, another client's put across a partition of 300 ms took 0.40 to 0.49 s instead of 0.39 to 0.42 s (up to 0.68 s in later runs on busier cores), and none failed or was repeated.
 Those writers caused no reset without a fault, with a paused leader, or with 8% of loss.
 
-**Tests.** `TestWriteCanceledOnIsolatedFollowerNeverCommits`, `TestPeerThatDropsPacketsIsUnreachable`, `TestPeerThatDoesNotReadIsReachable`, `TestResetOfBothConnectionsIsOneFailure` and `TestFailureJustAfterNewControlConnectionIsIgnored`.
+**Tests.** `TestWriteCanceledOnIsolatedFollowerNeverCommits`, `TestPeerThatDropsPacketsIsUnreachable`, `TestPeerWithoutRouteIsUnreachable`, `TestPeerThatDoesNotReadIsReachable`, `TestResetOfBothConnectionsIsOneFailure` and `TestFailureJustAfterNewControlConnectionIsIgnored`.
 
 ## What remains
 

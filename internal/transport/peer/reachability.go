@@ -32,7 +32,9 @@ func (l *link) isSilent() bool {
 			continue
 		}
 		sample.receivedSegmentCount += info.Segs_in
-		if c == l.active.Load() && info.Unacked > 0 {
+		// Without a route, or behind a local firewall, data stays unsent although the peer's window is open.
+		isOutputFailing := info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss
+		if c == l.active.Load() && (info.Unacked > 0 || isOutputFailing) {
 			sample.active = c
 			timeout += time.Duration(2*info.Rtt+4*info.Rttvar) * time.Microsecond
 		}

@@ -27,6 +27,20 @@ func TestPeerThatDropsPacketsIsUnreachable(t *testing.T) {
 	}
 }
 
+func TestPeerWithoutRouteIsUnreachable(t *testing.T) {
+	t.Parallel()
+	first, _ := startPair(t, false, disableLivenessChecks)
+	const missingInterfaceIndex = 1 << 30
+	descriptor := first.findActiveConnection(2).socket.stream.GetDescriptor()
+	testutil.WaitUntil(t, "the peer has acknowledged all data", func() bool {
+		info, err := first.findActiveConnection(2).readTCPInfo()
+		return err == nil && info.Unacked == 0
+	})
+	testutil.RequireNoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, missingInterfaceIndex))
+	first.Send(2, []byte("unsent"))
+	testutil.WaitUntil(t, "the peer is unreachable", func() bool { return first.IsUnreachable(2) })
+}
+
 func TestPeerThatDoesNotReadIsReachable(t *testing.T) {
 	t.Parallel()
 	first, second := startPair(t, false, disableLivenessChecks)
