@@ -26,10 +26,24 @@
 
 **Tests.** `TestCanceledCallKeepsKeyOfConcurrentStockMutex` and `TestCanceledCallOnProxyKeepsKeyOfLaterStockMutex`.
 
+## A plain put of the key
+
+**Found by** another tester (a model).
+
+**Symptom.** `concurrency.Election` proclaims if its value differs from the key's. A canceled `Campaign` of its lease then deleted the elected key, in 75 of 3,008 elections. A put just before the package took the key had the same effect.
+
+**Cause.** A put without a creator ID cleared the key's ID, including the reserved one.
+
+**Fix.** The reserved ID survives every put. Over any other ID a plain put records a second reserved one, so the package's transaction still takes the key over. A transaction that compares a range does not.
+
+**Cost.** About 10 bytes in each such version.
+
+**Tests.** `TestStockClientOwnsContenderDespitePlainPut` and `TestComparisonOfRangeDoesNotRewriteContender`.
+
 ## What remains
 
 A canceled call deletes a shared key unless the other call writes it within 800 ms. One whose process is paused does not, and fails with `mutex: session is expired` (`TestKnownIssueCanceledCallDeletesKeyOfPausedCall`).
 The log is then the same as if the other call's process had died, which is the usual reason to repeat a call, and in that case the key must go. A longer delay only moves the limit, and blocks the queue for as long.
 Nor can the paused call queue again: a withdrawal leaves the same event as an operator's deletion, or as the other call's `Unlock`, after which it must fail.
 
-A key from before version 4 lacks the reserved ID, and a proxy of an earlier release ignores it (`TestKnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex`). Its withdrawal is an ordinary conditional deletion, which apply cannot refuse.
+A key from before version 4, or one that a plain put has created, lacks the reserved ID, and a proxy of an earlier release ignores it (`TestKnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex`). Its withdrawal is an ordinary conditional deletion, which apply cannot refuse.

@@ -20,6 +20,9 @@ const MaxCreatorID CreatorID = 1<<62 - 1
 // ReceiptOnlyCreatorID marks a version that a proxy of an earlier release has written. Such a proxy has a receipt, but no secret.
 const ReceiptOnlyCreatorID CreatorID = 1
 
+// RewrittenCreatorID marks a version that a plain put has written over one with a CreatorID. A call may still wait on that key.
+const RewrittenCreatorID CreatorID = 2
+
 // ClientCreatorID marks a contender that etcd's concurrency package has created or taken, in this and all later versions.
 // That client may hold the lock without another write, and deletes the key itself, so no failed call withdraws it.
 const ClientCreatorID CreatorID = 3
@@ -36,6 +39,17 @@ func DeriveCreatorID(key, secret []byte) CreatorID {
 	signer := hmac.New(sha256.New, secret)
 	signer.Write(key)
 	return max(CreatorID(binary.LittleEndian.Uint64(signer.Sum(nil)))&MaxCreatorID, ClientCreatorID+1)
+}
+
+// GetSuccessor returns the ID of the version that replaces one with id, by a put with putID.
+func (id CreatorID) GetSuccessor(putID CreatorID) CreatorID {
+	switch {
+	case id == ClientCreatorID:
+		return id
+	case id != 0 && putID == 0:
+		return RewrittenCreatorID
+	}
+	return putID
 }
 
 // HasMemberBits reports whether id can be that of a call on a member.

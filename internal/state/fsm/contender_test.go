@@ -148,6 +148,45 @@ func TestFailedCreationRewritesOnlyKeyOfLockService(t *testing.T) {
 	}
 }
 
+// buildStockAcquisition returns the transaction with which etcd's concurrency package takes the key n/1.
+func buildStockAcquisition() *pb.TxnRequest {
+	txn := buildTxn(buildPut("n/1", 1))
+	txn.Compare = []*pb.Compare{{Key: []byte("n/1"), Target: pb.Compare_CREATE}}
+	txn.Failure = buildTxn(&pb.RangeRequest{Key: []byte("n/1")}).Success
+	return txn
+}
+
+func TestStockClientOwnsContenderDespitePlainPut(t *testing.T) {
+	for name, requests := range map[string][]proto.Message{
+		"put after the acquisition":  {buildStockAcquisition(), buildPut("n/1", 1)},
+		"put before the acquisition": {buildPut("n/1", 1), buildStockAcquisition()},
+	} {
+		m := newVersion3Machine(t)
+		m.RaiseVersion(Version4)
+		m.createContender(1, 0xa1)
+		for _, request := range requests {
+			m.applyRequest(request)
+			m = m.restoreCopy()
+		}
+		transaction := m.store.Begin()
+		if current, _ := transaction.Get([]byte("n/1")); current.CreatorID != kv.ClientCreatorID {
+			t.Errorf("%s: the creator ID is %d, expected %d", name, current.CreatorID, kv.ClientCreatorID)
+		}
+		transaction.Commit()
+	}
+}
+
+func TestComparisonOfRangeDoesNotRewriteContender(t *testing.T) {
+	m := newVersion3Machine(t)
+	m.RaiseVersion(Version4)
+	m.createContender(1, 0xa1)
+	expectedRevision, txn := m.store.GetRevision(), buildStockAcquisition()
+	txn.Compare[0].RangeEnd = []byte("n/2")
+	if m.applyRequest(txn); m.store.GetRevision() != expectedRevision {
+		t.Errorf("the revision is %d, expected %d", m.store.GetRevision(), expectedRevision)
+	}
+}
+
 func TestTransactionThatMayWriteOrFailDoesNotRewriteContender(t *testing.T) {
 	for _, testCase := range []struct {
 		operation          proto.Message

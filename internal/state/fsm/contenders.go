@@ -98,7 +98,7 @@ func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
 // isPutOrRead reports whether request compares one key, and starts its branches with a put and a plain read of that key.
 // Its failure branch can neither write nor be rejected, because adoptContender commits before it.
 func isPutOrRead(request *wire.TxnRequest) bool {
-	if len(request.Compares) != 1 || len(request.Success) == 0 || len(request.Failure) == 0 || len(request.Failure) > 2 {
+	if len(request.Compares) != 1 || len(request.Compares[0].End) != 0 || len(request.Success) == 0 || len(request.Failure) == 0 || len(request.Failure) > 2 {
 		return false
 	}
 	if last := &request.Failure[len(request.Failure)-1]; last.Kind != wire.OperationRange || last.Range.Revision != 0 {

@@ -49,7 +49,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 }
 
 // PutWithStatus is Put, but a change of the lease does not change whether the key is a contender, and the new version gets creatorID,
-// unless the replaced one has kv.ClientCreatorID.
+// as kv.CreatorID.GetSuccessor decides.
 func (t *Transaction) PutWithStatus(key, value []byte, lease int64, creatorID CreatorID) (previous KeyValue) {
 	return t.putKey(key, value, lease, putOptions{recordsStatus: true, creatorID: creatorID})
 }
@@ -58,8 +58,6 @@ func (t *Transaction) PutWithStatus(key, value []byte, lease int64, creatorID Cr
 func (t *Transaction) PutRetainedContender(contender KeyValue) {
 	t.putKey(contender.Key, contender.Value, contender.Lease, putOptions{status: kv.ContenderRetained})
 }
-
-const clientCreatorID = kv.ClientCreatorID
 
 type putOptions struct {
 	// recordsStatus derives the status from the replaced version, instead of using status.
@@ -92,11 +90,9 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
-		if !hasSeparateVersion(&kv) {
+		if kv.CreatorID = previous.CreatorID.GetSuccessor(kv.CreatorID); !hasSeparateVersion(&kv) {
 			// A record cannot hold both for a key that its transaction puts twice.
 			kv.CreatorID = 0
-		} else if previous.CreatorID == clientCreatorID {
-			kv.CreatorID = clientCreatorID
 		}
 		if kv.ContenderStatus = options.status; options.recordsStatus {
 			kv.ContenderStatus = previous.GetContenderStatusAfterPut(lease)
