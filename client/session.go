@@ -22,8 +22,6 @@ const (
 	stopFraction = 0.7
 	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
 	pollFraction = 0.02
-	// repeatFraction is the interval at which an unanswered renewal is repeated.
-	repeatFraction = 0.1
 )
 
 // releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
@@ -60,6 +58,10 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 	s := &Session{client: c, finished: make(chan struct{})}
 	// The lease of an unanswered attempt has no keys, and expires.
 	err := c.connection.sendRequest(ctx, true, func(ctx context.Context, l *link) error {
+		// Renewals need the result, and must not wait for a new call in an overload.
+		if _, err := l.detectQuorate(ctx); err != nil {
+			return err
+		}
 		s.cluster = l.cluster
 		s.renewalSendTime.Store(int64(readClock()))
 		response, err := etcdserverpb.NewLeaseClient(l).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
@@ -185,48 +187,20 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 		key.isolatedLeaseID = s.leaseID
 	}
 	callMetadata, _ := metadata.FromOutgoingContext(ctx)
-	openSubscription := func() *subscription { return l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key) }
 	previous := s.renewals
-	if s.renewals = openSubscription(); previous != nil {
+	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
 		previous.cancel()
 	}
-	repeatCtx, stopRepeating := context.WithCancel(ctx)
-	defer stopRepeating()
-	defer time.AfterFunc(s.scaleTTL(repeatFraction), func() { s.repeatRenewal(repeatCtx, l, openSubscription) }).Stop()
-	err := s.exchangeRenewal(s.renewals)
+	sendTime := readClock()
+	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
+	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
 	s.needsOwnStream = err != nil && !isTransient(err)
-	return err
-}
-
-// repeatRenewal sends further renewals until ctx ends. etcd's grpc-proxy answers only after its own renewals,
-// which are up to half a TTL apart, so the answer to the first request can be too old to last until the next.
-func (s *Session) repeatRenewal(ctx context.Context, l *link, openSubscription func() *subscription) {
-	// Quorate is late only in a fault or an overload, which further requests would prolong.
-	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
-		return
-	}
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, s.scaleTTL(repeatFraction)) {
-		go func() {
-			renewals := openSubscription()
-			defer renewals.cancel()
-			// sendRenewal handles the failure of the stream.
-			_ = s.exchangeRenewal(renewals)
-		}()
-	}
-}
-
-func (s *Session) exchangeRenewal(renewals *subscription) error {
-	sendTime := int64(readClock())
-	renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
-	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](renewals)
 	switch s.checkDeadline(); {
 	case err != nil:
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
 	default:
-		for previous := s.renewalSendTime.Load(); previous < sendTime; previous = s.renewalSendTime.Load() {
-			s.renewalSendTime.CompareAndSwap(previous, sendTime)
-		}
+		return s.recordRenewal(ctx, l, sendTime)
 	}
 	return err
 }

@@ -39,10 +39,8 @@ type sharedStream struct {
 	creationResponses chan *etcdserverpb.WatchResponse
 
 	mutex sync.Mutex
-	// receivers is indexed by watch ID.
+	// receivers is indexed by lease ID or watch ID.
 	receivers map[int64]*subscription
-	// pendingRenewals holds the senders of the unanswered renewals of each lease ID, oldest first.
-	pendingRenewals map[int64][]*subscription
 	// pendingWatches have unanswered creations. There is only one unless the server answers them in order.
 	pendingWatches []*subscription
 }
@@ -69,7 +67,7 @@ func (l *link) openSubscription(ctx context.Context, key streamKey) *subscriptio
 	stream := l.sharedStreams[key]
 	if stream == nil || stream.ctx.Err() != nil {
 		stream = &sharedStream{requests: make(chan streamRequest), creationResponses: make(chan *etcdserverpb.WatchResponse, 1)}
-		stream.receivers, stream.pendingRenewals = map[int64]*subscription{}, map[int64][]*subscription{}
+		stream.receivers = map[int64]*subscription{}
 		stream.ctx, stream.cancel = context.WithCancelCause(metadata.NewOutgoingContext(context.Background(), callMetadata))
 		l.sharedStreams[key] = stream
 		go func() { stream.cancel(stream.runCall(l, key.method)) }()
@@ -174,7 +172,7 @@ func (s *sharedStream) addReceiver(request streamRequest) (creation *etcdserverp
 	defer s.mutex.Unlock()
 	switch message := request.message.(type) {
 	case *etcdserverpb.LeaseKeepAliveRequest:
-		s.pendingRenewals[message.ID] = append(s.pendingRenewals[message.ID], request.sender)
+		s.receivers[message.ID] = request.sender
 	case *etcdserverpb.WatchRequest:
 		if creation = message.GetCreateRequest(); creation != nil {
 			s.pendingWatches = append(s.pendingWatches, request.sender)
@@ -189,12 +187,8 @@ func (s *sharedStream) findReceiver(message any) (receiver *subscription) {
 	defer s.mutex.Unlock()
 	switch response := message.(type) {
 	case *etcdserverpb.LeaseKeepAliveResponse:
-		if senders := s.pendingRenewals[response.ID]; len(senders) > 1 {
-			receiver, s.pendingRenewals[response.ID] = senders[0], senders[1:]
-		} else if len(senders) == 1 {
-			receiver = senders[0]
-			delete(s.pendingRenewals, response.ID)
-		}
+		receiver = s.receivers[response.ID]
+		delete(s.receivers, response.ID)
 	case *etcdserverpb.WatchResponse:
 		if !response.Created || len(s.pendingWatches) == 0 {
 			return s.receivers[response.WatchId]

@@ -1,15 +1,20 @@
-# Healthy locks ended behind etcd's grpc-proxy
+# Two holders, and lost healthy locks, behind etcd's grpc-proxy
 
-**Found by** a tester (a model) that wrote none of the code, with `lock --ttl 2s`.
+**Found by** a tester (a model) that wrote none of the code.
 
-**Symptom.** Within 22 s and without a fault, locks of both packages ended as unconfirmed at TTLs of 2, 3 and 5 s, and in some runs at 9 and 10 s.
+**Symptoms.** Without a fault, locks of both packages ended as unconfirmed at TTLs of 2, 3 and 5 s, and in some runs at 9 and 10 s.
+If the link from etcd delayed two responses by 8 s and was then cut, the command of `lock --ttl 30s` ran for 5 s beside the next holder.
 
-**Cause.** grpc-proxy renews a lease by itself, every third of the TTL rounded up to 0.5 s, and answers all waiting requests then. The packages had one request open, and count from when it was sent.
-So each answer was already one period old, and two periods can exceed 70% of the TTL.
+**Cause.** grpc-proxy renews a lease by itself, every third of the TTL rounded up to 0.5 s, and answers all waiting requests when a response of etcd arrives.
+The packages counted from when their request was sent. That can be a period before etcd's renewal, or any time after it.
 
-**Fix.** A renewal that is unanswered for 10% of the TTL is repeated at that interval, and the answers are matched to the send times in order. All those TTLs then held.
-It is not repeated to Quorate, which is late only in a fault or an overload.
+**Failed attempt.** Repeating an unanswered renewal every 10% of the TTL kept all healthy locks, but one delayed response then sufficed for two holders.
 
-**Cost.** At its first late renewal, a client makes [one call that tells the servers apart](etcd-restore.md#a-revision-that-has-caught-up). A slow etcd gets up to five requests for a renewal.
+**Fix.** Behind grpc-proxy, each response is followed by `LeaseTimeToLive`, which it forwards. The deadline counts from that call's send time and its remaining TTL.
+A renewal of lease 0 identifies grpc-proxy: it answers with TTL -1, and etcd with 0.
 
-**Tests.** `TestSessionRepeatsLateRenewalOnlyToEtcd`, `test_session_repeats_late_renewal_to_etcd`.
+**Cost.** Before its first grant, a client makes [one call that tells Quorate from etcd](etcd-restore.md#a-revision-that-has-caught-up). On etcd, one renewal for each connection. Behind grpc-proxy, one call for each renewal, which Python makes sequentially.
+
+**Limits.** The remaining TTL is rounded down to seconds, so healthy locks behind grpc-proxy need a TTL of 5 s. A client that has identified its cluster as Quorate does not look for grpc-proxy among its other endpoints.
+
+**Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `test_session_through_grpc_proxy_counts_only_executed_renewals`.

@@ -1,7 +1,6 @@
 """Locks through etcd's grpc-proxy, which sometimes answers concurrent creations of watches out of order."""
 
 import contextlib
-import itertools
 import queue
 import threading
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ import grpc
 from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address
 
 import quorate
+from quorate import _etcd_pb2 as pb
 
 
 class ReorderingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
@@ -62,25 +62,36 @@ def test_locks_through_grpc_proxy_watch_their_own_keys(deployment: Deployment) -
             assert lock.wait_until_ended(TIMEOUT)
 
 
-class WithholdingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
-    """Forwards etcd's methods. grpc-proxy holds a renewal for up to half a TTL, and this holds the first until it is repeated."""
+class StaleRenewalRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
+    """Acknowledges renewals without forwarding them. To a client, a delayed response of an earlier renewal is the same."""
 
-    def __init__(self, upstream: grpc.Channel) -> None:
-        self.upstream = upstream
+    def __init__(self, upstream: grpc.Channel, ttl: int) -> None:
+        self.upstream, self.ttl = upstream, ttl
 
-    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
         def relay_call(requests: Iterator[bytes], _: grpc.ServicerContext) -> Iterator[bytes]:
-            withheld = list(itertools.islice(requests, 2 if details.method.endswith("/LeaseKeepAlive") else 0))
-            yield from self.upstream.stream_stream(details.method)(itertools.chain(withheld, requests), wait_for_ready=True)
+            if details.method.endswith("/LeaseKeepAlive"):
+                for request in map(pb.LeaseRequest.FromString, requests):
+                    yield pb.LeaseResponse(lease_id=request.lease_id, ttl=self.ttl if request.lease_id else 0).SerializeToString()
+            else:
+                yield from self.upstream.stream_stream(details.method)(requests, wait_for_ready=True)
 
-        return grpc.stream_stream_rpc_method_handler(relay_call) if details.method.startswith("/etcdserverpb.") else None
+        return grpc.stream_stream_rpc_method_handler(relay_call)
 
 
-def test_session_repeats_late_renewal_to_etcd(deployment: Deployment) -> None:
+def test_session_through_grpc_proxy_counts_only_executed_renewals(deployment: Deployment) -> None:
     deployment.start_replica()
-    server = grpc.server(ThreadPoolExecutor(16), [WithholdingRelay(deployment.enter_context(grpc.insecure_channel(deployment.address)))])
+    ttl, channel = 15, deployment.enter_context(grpc.insecure_channel(deployment.address))
+    server = grpc.server(ThreadPoolExecutor(16), [StaleRenewalRelay(channel, ttl)])
     server.add_insecure_port(relay_address := find_free_address())
     server.start()
     deployment.callback(lambda: server.stop(None).wait())
-    with quorate.Client(relay_address, ttl=12, request_timeout=TIMEOUT) as client:
-        assert not client.open_session().wait_until_ended(9)
+
+    def open_session(upstream: str) -> quorate.Session:
+        address = find_free_address()
+        deployment.start_program(f"etcd grpc-proxy start --endpoints {upstream} --listen-addr {address}")
+        return deployment.enter_context(quorate.Client(address, ttl=ttl, request_timeout=TIMEOUT)).open_session()
+
+    healthy, stale = open_session(deployment.address), open_session(relay_address)
+    assert stale.wait_until_ended(0.9 * ttl)
+    assert not healthy.wait_until_ended(1)

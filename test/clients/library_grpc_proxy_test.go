@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"quorate/client"
@@ -42,10 +41,7 @@ func (s *reorderingStream) SendMsg(message any) error {
 func TestLocksThroughGRPCProxyWatchTheirOwnKeys(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	address := fmt.Sprintf("%s.1:%d", cluster.ReserveSubnet(t), cluster.ClientPort)
-	cluster.StartProgram(t, "grpc-proxy", cluster.BuildTool(t, "etcd"), "grpc-proxy", "start",
-		"--endpoints", c.GetEndpoints()[0], "--listen-addr", address, "--data-dir", t.TempDir()).WaitForLog("listening for gRPC proxy client requests")
-	upstream := c.NewClient(address)
+	upstream := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]))
 	releasedCtx, reportRelease := context.WithCancel(testutil.NewContext(t))
 	defer reportRelease()
 	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
@@ -66,43 +62,52 @@ func TestLocksThroughGRPCProxyWatchTheirOwnKeys(t *testing.T) {
 	}
 }
 
-// withholdingStream sends no response before the second request.
-type withholdingStream struct {
-	grpc.ServerStream
-	requestCount int
-	released     chan struct{}
+func startGRPCProxy(t *testing.T, upstream string) string {
+	address := fmt.Sprintf("%s.1:%d", cluster.ReserveSubnet(t), cluster.ClientPort)
+	cluster.StartProgram(t, "grpc-proxy", cluster.BuildTool(t, "etcd"), "grpc-proxy", "start",
+		"--endpoints", upstream, "--listen-addr", address, "--data-dir", t.TempDir()).WaitForLog("listening for gRPC proxy client requests")
+	return address
 }
 
-func (s *withholdingStream) RecvMsg(message any) error {
-	err := s.ServerStream.RecvMsg(message)
-	if s.requestCount++; s.requestCount == 2 {
-		close(s.released)
+// staleRenewalStream acknowledges renewals without forwarding them. To a client, a delayed response of an earlier renewal is the same.
+type staleRenewalStream struct {
+	grpc.ServerStream
+	ttlSeconds int64
+}
+
+func (s staleRenewalStream) answerRenewals() (err error) {
+	for err == nil {
+		var request etcdserverpb.LeaseKeepAliveRequest
+		if err = s.RecvMsg(&request); err == nil {
+			response := &etcdserverpb.LeaseKeepAliveResponse{ID: request.ID}
+			if request.ID != 0 {
+				response.TTL = s.ttlSeconds
+			}
+			err = s.SendMsg(response)
+		}
 	}
 	return err
 }
 
-func (s *withholdingStream) SendMsg(message any) error {
-	<-s.released
-	return s.ServerStream.SendMsg(message)
-}
-
-// grpc-proxy holds a renewal for up to half a TTL. The relay holds the first until it is repeated, which needs no exact timing.
-func TestSessionRepeatsLateRenewalOnlyToEtcd(t *testing.T) {
+func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	openSession := func(upstream *clientv3.Client) *client.Session {
-		endpoint, _ := startRestartableServer(t, func() *grpc.Server {
-			return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-				if info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
-					stream = &withholdingStream{ServerStream: stream, released: make(chan struct{})}
-				}
-				return handleCall(service, stream)
-			})
+	const ttlSeconds = 15
+	c, etcdAddress := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.StartEtcd(t)
+	upstream := c.NewClient(etcdAddress)
+	relayAddress, _ := startRestartableServer(t, func() *grpc.Server {
+		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+			if info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+				return staleRenewalStream{stream, ttlSeconds}.answerRenewals()
+			}
+			return handleCall(service, stream)
 		})
-		return testutil.RequireResult(openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 12 * time.Second}).NewSession(t.Context()))(t)
+	})
+	openSession := func(upstream string) *client.Session {
+		store := openLibrary(t, client.Config{Endpoints: []string{startGRPCProxy(t, upstream)}, TTL: ttlSeconds * time.Second})
+		return testutil.RequireResult(store.NewSession(t.Context()))(t)
 	}
-	onEtcd, onQuorate := openSession(c.NewClient(cluster.StartEtcd(t))), openSession(c.NewClient())
-	time.Sleep(onQuorate.GetTTL() * 3 / 4)
-	testutil.RequireNoError(t, onEtcd.Context().Err())
-	requireErrorIs(t, onQuorate.Context().Err(), context.Canceled)
+	healthy, stale := openSession(etcdAddress), openSession(relayAddress)
+	time.Sleep(stale.GetTTL() * 4 / 5)
+	testutil.RequireNoError(t, healthy.Context().Err())
+	requireErrorIs(t, stale.Context().Err(), context.Canceled)
 }

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import TypeVar
 
@@ -79,6 +79,8 @@ class Link:
         #: It ends when the client leaves the link.
         self.use_context = Context(client_context)
         self.is_broken = False
+        #: It is None until a renewal on etcd has needed it.
+        self.is_grpc_proxy: bool | None = None
         self.calls: set[grpc.Future] = set()
         #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network, probes wait
         #: behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
@@ -147,11 +149,15 @@ class Link:
                 self._check_cluster_id(response.header)
                 yield response
 
-    def detect_quorate(self, context: Context) -> bool:
-        """Tell Quorate from etcd, by one call for each cluster."""
+    def detect_quorate(self, context: Context, delays: Iterable[float] = ()) -> bool:
+        """Tell Quorate from etcd, by one call for each cluster. Consume delays as call_method does."""
         if self.cluster.is_quorate is None:
             try:
                 with self._track_call(context, lambda: self._channel.unary_unary(_QUORATE_PROBE_METHOD).future(b"")) as call:
+                    for delay in delays:
+                        with contextlib.suppress(grpc.FutureTimeoutError):
+                            call.result(delay)
+                            break
                     call.result()
                 self.cluster.is_quorate = True
             except RequestError as error:

@@ -25,7 +25,7 @@ _RENEW_FRACTION = 0.2
 _STOP_FRACTION = 0.7
 # The period of the checks for both. They poll, because timers ignore host suspension.
 _POLL_FRACTION = 0.02
-# The interval between the renewals of a lease that are rejected, or repeated.
+# The pause after the rejection of an isolated lease.
 _RETRY_FRACTION = 0.1
 
 
@@ -50,13 +50,31 @@ class Lease:
 
     def record_renewal(self, response: pb.LeaseResponse, send_time: float) -> None:
         if self.check_deadline() and response.ttl > 0:
-            self.send_time = send_time
+            self.send_time = max(self.send_time, send_time)
         else:
             self.context.cancel(LeaseEndedError("the lease expired or was revoked"))
 
 
-# The lease and the send times of its requests, oldest first, by lease ID.
-_Requests = dict[int, tuple[Lease, list[float]]]
+def _detect_grpc_proxy(link: Link, metadata: Metadata) -> bool:
+    """Renew lease 0, which never exists. etcd answers with TTL 0, and its grpc-proxy with TTL -1."""
+
+    def generate_request(context: Context) -> Iterator[pb.LeaseRequest]:
+        yield pb.LeaseRequest()
+        # grpc-proxy does not answer after a half-close.
+        while context.sleep_unless_ended(1):
+            pass
+
+    if link.is_grpc_proxy is None:
+        with Context(link.use_context) as context:
+            response = next(link.open_stream(context, _RENEWAL_METHOD, generate_request(context), pb.LeaseResponse, metadata), None)
+        if response is None:
+            raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
+        link.is_grpc_proxy = response.ttl < 0
+    return link.is_grpc_proxy
+
+
+# The lease and the send time of each request, by lease ID.
+_Requests = dict[int, tuple[Lease, float]]
 
 
 class Renewer:
@@ -147,7 +165,7 @@ class Renewer:
                     waiters[lease] = calls.enter_context(link.start_call(context, _RENEWAL_METHOD, request, pb.LeaseResponse, metadata))
                 for lease, wait_for_response in waiters.items():
                     try:
-                        lease.record_renewal(wait_for_response(delays), send_time)
+                        self._record_response(link, metadata, lease, wait_for_response(delays), send_time)
                     except RequestError as error:
                         if lease.check_deadline() and (is_transient(error) or error.message in TOKEN_MESSAGES):
                             retried_error = error
@@ -167,6 +185,15 @@ class Renewer:
         for lease in unanswered:
             self._postpone_attempt(lease)
 
+    def _record_response(self, link: Link, metadata: Metadata, lease: Lease, response: pb.LeaseResponse, send_time: float) -> None:
+        """A response of grpc-proxy can be the delayed one of an earlier renewal, so only the remaining TTL bounds the expiry."""
+        if response.ttl > 0 and not link.cluster.is_quorate and _detect_grpc_proxy(link, metadata):
+            request, delays = pb.LeaseRequest(lease_id=lease.id), self._connection.selector.generate_delays()
+            send_time = read_clock()
+            remaining = link.call_method(link.use_context, LEASE_SERVICE + "LeaseTimeToLive", request, pb.LeaseResponse, metadata, delays)
+            send_time -= max(lease.ttl - remaining.ttl, 0)
+        lease.record_renewal(response, send_time)
+
     def _postpone_attempt(self, lease: Lease) -> None:
         with self._mutex:
             self._isolated_leases[lease] = read_clock() + _RETRY_FRACTION * lease.ttl
@@ -177,16 +204,13 @@ class Renewer:
         has_response = False
         try:
             with Context(parent, link.use_context) as context:
-                requests = self._generate_requests(context, link, unanswered)
+                requests = self._generate_requests(context, unanswered)
                 for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
                     if response.lease_id not in unanswered:
                         raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
-                    lease, send_times = unanswered[response.lease_id]
-                    lease.record_renewal(response, send_times[0])
-                    with self._mutex:
-                        del send_times[0]
-                        if not send_times:
-                            del unanswered[response.lease_id]
+                    lease, send_time = unanswered[response.lease_id]
+                    self._record_response(link, metadata, lease, response, send_time)
+                    del unanswered[response.lease_id]
                     has_response = True
             raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
         except RequestError as error:
@@ -197,31 +221,14 @@ class Renewer:
             if not has_response or not is_transient(error):
                 raise
 
-    def _generate_requests(self, context: Context, link: Link, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
-        """Repeat a late renewal, except to Quorate, which is late only in a fault or an overload.
-
-        etcd's grpc-proxy answers only after its own renewals, which are up to half a TTL apart.
-        So the answer to the first request can be too old to last until the next.
-        """
-
-        def detect_quorate() -> None:
-            with contextlib.suppress(RequestError):
-                link.detect_quorate(context)
-
-        selector, detector = self._connection.selector, None
+    def _generate_requests(self, context: Context, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
+        selector = self._connection.selector
         while not context.get_cause():
             for lease in self._list_due_leases():
-                with self._mutex:
-                    now, (_, send_times) = read_clock(), unanswered.setdefault(lease.id, (lease, []))
-                    is_late = bool(send_times) and now - send_times[-1] >= _RETRY_FRACTION * lease.ttl
-                    if needs_request := not send_times or (is_late and link.cluster.is_quorate is False):
-                        send_times.append(now)
-                if needs_request:
+                if lease.id not in unanswered:
+                    unanswered[lease.id] = lease, read_clock()
                     yield pb.LeaseRequest(lease_id=lease.id)
-                elif is_late and link.cluster.is_quorate is None and not (detector and detector.is_alive()):
-                    detector = start_thread(detect_quorate)
             delay = selector.get_request_delay()
             context.sleep_unless_ended(min(delay, self._poll_interval) if unanswered else self._poll_interval)
-            with self._mutex:
-                if any(read_clock() - send_times[0] >= delay for _, send_times in unanswered.values()):
-                    selector.request_search()
+            if any(read_clock() - send_time >= delay for _, send_time in unanswered.copy().values()):
+                selector.request_search()
