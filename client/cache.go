@@ -16,6 +16,8 @@ import (
 
 const (
 	cachePageKeyCount = 1000
+	// maxPageCount bounds the pages of a range of known size, because etcd counts all remaining keys for each.
+	maxPageCount = 8
 	// maxCacheLag is how long a cache counts as current after the start of a read whose revision it has reached.
 	maxCacheLag = 3 * progressInterval
 )
@@ -173,7 +175,7 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	c.cluster, ctx = source, source.bindContext(ctx)
 	c.listedLink = c.client.connection.selector.current.Load()
 	startTime := readClock()
-	values, revision, err := c.readValues(ctx, c.client.rawKV, 0)
+	values, revision, err := c.readValues(ctx, c.client.rawKV, 0, 0)
 	if err != nil {
 		return clientv3.ContextError(ctx, err)
 	}
@@ -187,15 +189,21 @@ func (c *Cache) listKeys(ctx context.Context) error {
 }
 
 // readValues reads the prefix at revision, or at the current one for 0, and returns the revision that it has read.
-func (c *Cache) readValues(ctx context.Context, kv etcdserverpb.KVClient, revision int64) (map[string]string, int64, error) {
+func (c *Cache) readValues(ctx context.Context, kv etcdserverpb.KVClient, revision, expectedKeyCount int64) (map[string]string, int64, error) {
 	values, request := map[string]string{}, &etcdserverpb.RangeRequest{Key: []byte(c.key), RangeEnd: []byte(c.rangeEnd), Revision: revision}
+	request.Limit = getPageLimit(expectedKeyCount)
 	revision, err := readPages(ctx, kv, request, func(keyValue *mvccpb.KeyValue) { values[string(keyValue.Key)] = string(keyValue.Value) })
 	return values, revision, err
 }
 
+// getPageLimit takes 0 if the key count is unknown.
+func getPageLimit(expectedKeyCount int64) int64 {
+	return max(cachePageKeyCount, expectedKeyCount/maxPageCount+1)
+}
+
 // readPages passes the keys of request at one revision to handleKey, and returns that revision. It modifies request.
 func readPages(ctx context.Context, kv etcdserverpb.KVClient, request *etcdserverpb.RangeRequest, handleKey func(*mvccpb.KeyValue)) (int64, error) {
-	for request.Limit = cachePageKeyCount; ; {
+	for {
 		response, err := kv.Range(ctx, request)
 		if err != nil {
 			return 0, err
@@ -214,7 +222,7 @@ func readPages(ctx context.Context, kv etcdserverpb.KVClient, request *etcdserve
 func (*Cache) recordBaseline(context.Context, *link, *watcher) error { return nil }
 
 func (c *Cache) verifyHistory(ctx context.Context, kv etcdserverpb.KVClient, _ *watcher) error {
-	values, _, err := c.readValues(ctx, kv, c.revision)
+	values, _, err := c.readValues(ctx, kv, c.revision, int64(len(c.values)))
 	if err == nil && !maps.Equal(c.values, values) {
 		return errHistoryChanged
 	}

@@ -69,7 +69,7 @@ func (s *rangeSummary) verifyHistory(ctx context.Context, kv etcdserverpb.KVClie
 	}
 	var keyCount, maxModRevision int64
 	request := w.buildRangeRequest()
-	request.KeysOnly = true
+	request.KeysOnly, request.Limit = true, getPageLimit(s.keyCount)
 	_, err := readPages(ctx, kv, request, func(keyValue *mvccpb.KeyValue) {
 		keyCount, maxModRevision = keyCount+1, max(maxModRevision, keyValue.ModRevision)
 	})

@@ -26,6 +26,9 @@ At its revision, the range must have that many keys, that event, and no later ch
 
 **Result.** With 2,500 keys, 15 kills of etcd under writes and compactions ended none of three `quorate watch` commands. A restore ended all three, and none of `0f4185e`.
 
+**A regression,** found by a tester: etcd counts all remaining keys for each page, so with pages of 1,000 keys a watch of 500,000 resumed after 20 s.
+The listing now has at most 8 pages, and that watch resumes in 1 s (`TestResumptionOnEtcdReadsBoundedPageCount`, `test_cache_verification_reads_bounded_page_count`). A cache's first listing keeps its small pages.
+
 **Open.** A watch misses a restored history that agrees in those three facts, or whose differing revisions are compacted. Locks and sessions make no check. The manual gives the restore flags.
 
 **Tests.** `TestLibraryDetectsRestoreByLowerRevision`, `TestLibraryDetectsEtcdRestoreAtHigherRevision`, `TestLibraryContinuesOnEtcdWithSameHistory`, `test_cache_reloads_after_etcd_revision_decreases`,

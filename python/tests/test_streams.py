@@ -19,7 +19,7 @@ class StreamServer:
 
     def __init__(self, deployment: Deployment) -> None:
         self.store_revision, self.watch_revision, self.range_count = 1, 1, 0
-        self.cancel_reason = ""
+        self.cancel_reason, self.max_range_limit = "", 0
         self.has_more = self.truncates_stream = False
         self.answers_only_first_watch, self.watch_request_count = False, 0
         methods = {
@@ -36,6 +36,8 @@ class StreamServer:
 
     def _answer_read(self, request: pb.RangeRequest, _context: grpc.ServicerContext) -> bytes:
         self.range_count += request.key == b"config/" and not request.count_only
+        if request.limit > self.max_range_limit:
+            self.max_range_limit = request.limit
         key_values = [pb.KeyValue(key=request.key)] if self.has_more else []
         return pb.RangeResponse(
             header=pb.Header(revision=self.store_revision), key_values=key_values, has_more=self.has_more
@@ -145,3 +147,14 @@ def test_watches_of_locks_are_created_after_one_round_trip(deployment: Deploymen
         for index in range(10):
             watcher.add_watch(KeyWatch(client._context, b"%d" % index, 1, bool, lambda *_: None))
         wait_until(lambda: server.watch_request_count >= 10)
+
+
+def test_cache_verification_reads_bounded_page_count(deployment: Deployment) -> None:
+    """etcd counts all remaining keys for each page, so pages of a constant size take quadratic time."""
+    server, key_count = StreamServer(deployment), 80_000
+    with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
+        cache = client.open_cache("config/")
+        cache._values = {b"config/%d" % index: b"" for index in range(key_count)}
+        with pytest.raises(quorate.ClusterChangedError):
+            cache._verify_values(client._context)
+    assert key_count / server.max_range_limit <= 8

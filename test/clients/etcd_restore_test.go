@@ -9,9 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/client"
 	"quorate/internal/testutil"
@@ -112,6 +114,70 @@ func TestLibraryContinuesOnEtcdWithSameHistory(t *testing.T) {
 			t.Parallel()
 			checkEtcdReplacement(t, strings.TrimSuffix(history, "compact"), history, errWatchContinued)
 		})
+	}
+}
+
+// pageCountingStream counts the Range requests that have a limit.
+type pageCountingStream struct {
+	grpc.ServerStream
+	pageCount *atomic.Int64
+}
+
+func (s pageCountingStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	var request etcdserverpb.RangeRequest
+	err := proto.Unmarshal(message.(proto.Message).ProtoReflect().GetUnknown(), &request)
+	if request.Limit > 0 {
+		s.pageCount.Add(1)
+	}
+	return err
+}
+
+// etcd counts all remaining keys for each page, so pages of a constant size take quadratic time.
+func TestResumptionOnEtcdReadsBoundedPageCount(t *testing.T) {
+	t.Parallel()
+	const keyCount, transactionKeyCount, maxPageCount = 20_000, 100, 8
+	upstream, ctx := startEtcdWithFixedID(t), testutil.NewContext(t)
+	var puts []clientv3.Op
+	for index := range keyCount {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint("c/", index), ""))
+	}
+	for operations := range slices.Chunk(puts, transactionKeyCount) {
+		testutil.RequireResult(upstream.Txn(ctx).Then(operations...).Commit())(t)
+	}
+	var pageCount atomic.Int64
+	endpoint, restartServer := startRestartableServer(t, func() *grpc.Server {
+		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+			if info.FullMethod == etcdserverpb.KV_Range_FullMethodName {
+				stream = pageCountingStream{stream, &pageCount}
+			}
+			return handleCall(service, stream)
+		})
+	})
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}})
+	cache := testutil.RequireResult(store.NewCache(ctx, "c/"))(t)
+	startRevision, _ := applyHistory(t, upstream, "other=1")
+	watchResults := make(chan error, 3)
+	go func() {
+		watchResults <- store.Watch(ctx, "c/", "c0", startRevision, func(events []*mvccpb.Event, _ int64) error {
+			if len(events) > 0 {
+				watchResults <- nil
+			}
+			return nil
+		})
+	}()
+	checkDelivery := func(history string) {
+		revision, values := applyHistory(t, upstream, history)
+		testutil.RequireNoError(t, <-watchResults)
+		waitForCache(t, cache, revision, values)
+	}
+	checkDelivery("c/a=1")
+	restartServer(func() { pageCount.Store(0) })
+	checkDelivery("c/a=2")
+	if actual := pageCount.Load(); actual == 0 || actual > 2*maxPageCount {
+		t.Errorf("the watch and the cache read %d pages, expected 1 to %d each", actual, maxPageCount)
 	}
 }
 

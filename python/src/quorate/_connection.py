@@ -20,6 +20,8 @@ from .errors import DeadlineExceededError, OutcomeUnknownError, QuorateError, Re
 MIN_RETRY_DELAY = 0.01
 MAX_RETRY_DELAY = 0.5
 _PAGE_KEY_COUNT = 1000
+# It bounds the pages of a range of known size, because etcd counts all remaining keys for each.
+_MAX_PAGE_COUNT = 8
 
 _Result = TypeVar("_Result")
 
@@ -51,10 +53,13 @@ class Connection:
     def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
-    def read_pages(self, context: Context, key: bytes, range_end: bytes, revision: int = 0) -> tuple[list[pb.KeyValue], int]:
+    def read_pages(
+        self, context: Context, key: bytes, range_end: bytes, revision: int = 0, expected_key_count: int = 0
+    ) -> tuple[list[pb.KeyValue], int]:
         """Return the keys of a range at revision, or at the current one for 0, and the revision that was read."""
         key_values: list[pb.KeyValue] = []
-        request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT, revision=revision)
+        limit = max(_PAGE_KEY_COUNT, expected_key_count // _MAX_PAGE_COUNT + 1)
+        request = pb.RangeRequest(key=key, range_end=range_end, limit=limit, revision=revision)
         while True:
             page = self.read_range(context, request)
             key_values += page.key_values

@@ -149,7 +149,7 @@ class Cache:
             )
 
     def _verify_values(self, context: Context) -> None:
-        key_values, _ = self._watcher.connection.read_pages(context, self._key, self._range_end, self._revision)
+        key_values, _ = self._watcher.connection.read_pages(context, self._key, self._range_end, self._revision, len(self._values))
         if {stored.key: stored.value for stored in key_values} != self._values:
             raise ClusterChangedError("the history of the cached keys has changed, as after a restore of etcd")
 
