@@ -15,6 +15,8 @@ Such a response takes up to 8 times its gRPC size on the wire, and the connectio
 
 **A watch that was cut off for its lag stayed silent,** although the library's reader was alive and the events were still stored. For `python-requests`, the gateway now sends `canceled` and then creates the watch again from its first undelivered revision.
 It does so if the body was one creation of at most 8 KiB, as that library's is. Such a client can then lag until a compaction, as on etcd.
+A tester found that this failed through a proxy once the token had expired, because the upstream forgets a caller with its last subscription.
+Such a stream now keeps the late watch's grant, and so its subscription, until the next creation is answered (`TestPythonJSONWatchWithExpiredTokenContinuesAfterStall`).
 
 **What no server can fix.** In python3-etcd3gw 2.0, `_watch` runs in a future that nobody reads, and passes only events to the iterator's queue. Only the caller's own `cancel` ends the iterator, and nothing reconnects.
 So a compaction, an error, a malformed document and a closed connection all leave it blocked. The one signal left is an invented event, which would be a wrong answer. `TestKnownIssueEtcd3gwIgnoresEndOfWatch` shows it.

@@ -10,6 +10,9 @@ import (
 // a fragment as one through which the watch is complete, and that of a created response as the current revision.
 const Version1ProxyMetadataKey = "quorate-feed"
 
+// ResumesLateWatchMetadataKey marks a Watch stream whose client creates a late watch again.
+const ResumesLateWatchMetadataKey = "quorate-resumes-late-watch"
+
 // LateWatchReason starts the cancel reason of a watch that can resume at its compact_revision without a gap.
 const LateWatchReason = "quorate: resync required: the watch is behind by more than the stall timeout"
 

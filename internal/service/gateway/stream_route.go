@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -87,6 +88,9 @@ func (a *jsonAPI) serveStream(writer http.ResponseWriter, request *http.Request,
 	s := &jsonStream{route: route, cancel: cancel, shouldResume: framer != nil}
 	callCtx, err := runtime.AnnotateContext(ctx, a.mux, request, route.method)
 	if err == nil {
+		if s.shouldResume {
+			callCtx = metadata.AppendToOutgoingContext(callCtx, wire.ResumesLateWatchMetadataKey, "true")
+		}
 		s.stream, err = a.conn.NewStream(callCtx, nil, route.method)
 	}
 	output := &chunkWriter{writer: writer, framer: framer, slots: a.conn.slots, pool: a.chunkPool, memory: newReservation(request.Context(), a.conn.outputBudget)}

@@ -38,6 +38,8 @@ type stream struct {
 	// Exactly one of session and feed is set.
 	session Session
 	feed    *feed
+	// lateGrant is nil, or that of a late watch until its resumption. A proxy's upstream accepts an expired token only while it has a grant.
+	lateGrant Grant
 
 	// watchers is sorted by ID. It is empty on a feed.
 	watchers      []*watcher
@@ -201,6 +203,7 @@ func (s *stream) removeStream() {
 	for _, r := range s.requests {
 		r.releaseGrant(owner.flushQueue)
 	}
+	s.replaceLateGrant(nil)
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
 	if t := s.getTransfer(); t != nil {
@@ -243,6 +246,13 @@ func (r *request) releaseGrant(flushQueue *rpc.FlushQueue) {
 	if r.approval.Grant != nil {
 		r.approval.Grant.ReleaseGrant(flushQueue)
 	}
+}
+
+func (s *stream) replaceLateGrant(grant Grant) {
+	if s.lateGrant != nil {
+		s.lateGrant.ReleaseGrant(s.shard.flushQueue)
+	}
+	s.lateGrant = grant
 }
 
 // prepareRequest starts the asynchronous part of r.
@@ -366,6 +376,7 @@ func (r *request) checkAccess() error {
 }
 
 func (s *stream) answerCreate(r *request) {
+	s.replaceLateGrant(nil)
 	err := r.checkAccess()
 	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
 		err = errDuplicateWatchID

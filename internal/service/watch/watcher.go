@@ -145,7 +145,11 @@ func (w *watcher) removeWatcher() {
 		w.catchUp.endRead()
 	}
 	s.shard.hub.limiter.releaseWatches(s, getWatchWeight(&w.group.Selector, ""))
-	w.grant.ReleaseGrant(s.shard.flushQueue)
+	if w.catchUp != nil && w.catchUp.isLate && !s.isClosed && s.transport.GetMetadata(wire.ResumesLateWatchMetadataKey) != "" {
+		s.replaceLateGrant(w.grant)
+	} else {
+		w.grant.ReleaseGrant(s.shard.flushQueue)
+	}
 	w.grant = nil
 	w.leaveGroup()
 }
