@@ -202,7 +202,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
-| [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Healthy locks ended behind etcd's grpc-proxy |
+| [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |

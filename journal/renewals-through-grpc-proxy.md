@@ -13,8 +13,10 @@ The packages counted from when their request was sent. That can be a period befo
 **Fix.** Behind grpc-proxy, each response is followed by `LeaseTimeToLive`, which it forwards. The deadline counts from that call's send time and its remaining TTL.
 A renewal of lease 0 identifies grpc-proxy: it answers with TTL -1, and etcd with 0.
 
+**Result.** With one or two delayed responses, the command ends 4 s before the next holder starts. Healthy locks of both packages held for 30 s at TTLs of 4, 5, 6, 9 and 10 s.
+
 **Cost.** Before its first grant, a client makes [one call that tells Quorate from etcd](etcd-restore.md#a-revision-that-has-caught-up). On etcd, one renewal for each connection. Behind grpc-proxy, one call for each renewal, which Python makes sequentially.
 
-**Limits.** The remaining TTL is rounded down to seconds, so healthy locks behind grpc-proxy need a TTL of 5 s. A client that has identified its cluster as Quorate does not look for grpc-proxy among its other endpoints.
+**Limits.** The remaining TTL is rounded down to seconds, so healthy locks behind grpc-proxy need a TTL of at least 4 s. A client that has identified its cluster as Quorate does not look for grpc-proxy among its other endpoints.
 
 **Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `test_session_through_grpc_proxy_counts_only_executed_renewals`.
