@@ -16,3 +16,18 @@ Replacing the leader was rejected: one follower whose proposals stall cannot tel
 Cluster versions 1 and 2 have no control connection, and a path that drops the hello counts as a partition once the control connection has ended.
 
 **Tests.** `TestLinkUsesSmallSegmentsWhenHelloIsDropped`, and `TestWritesCommitWhenLinkOfLeaderDropsLargePackets`, in which the put took 2.4 to 3.9 s in 12 runs.
+
+## Short partitions were diagnosed as a black hole
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** With a follower cut off for 0.1 to 1 s about every 1.4 s, 58 partitions caused 10 warnings about the path's MTU, and connections with small segments.
+
+**Cause.** TCP's backoff extended a partition beyond the timeout on one connection, while the control connection recovered in time.
+
+**Fix.** A failure does not count if, within the last timeout, the control connection had no TCP acknowledgement for a third of a timeout. 115 partitions then caused no warning.
+Under a real black hole the put took 2.4 to 3.6 s in six runs. Counting missing pings worked too, but a peer with a longer timeout would always look partitioned.
+
+**Cost.** One system call per peer and tick. A black hole is not detected while its path also drops short messages for that long in every timeout.
+
+**Test.** `TestFailuresDuringPartitionAreIgnored`.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/reactor"
 )
 
@@ -25,6 +26,8 @@ type blackHoleDetector struct {
 	control     *connection
 	failureTime time.Duration
 	hasRepeated bool
+	// partitionTime is the latest time at which checkPartition found that the path dropped short messages too.
+	partitionTime time.Duration
 }
 
 func (d *blackHoleDetector) recordFailure(control *connection, now, timeout time.Duration) {
@@ -33,8 +36,26 @@ func (d *blackHoleDetector) recordFailure(control *connection, now, timeout time
 	if control != nil && now-control.startTime < minStallDuration {
 		return
 	}
+	// TCP's backoff can extend a short partition beyond timeout on one connection, while the control connection recovers.
+	if now-d.partitionTime < timeout {
+		return
+	}
 	d.hasRepeated = control == d.control && (d.hasRepeated || (interval > minStallDuration && interval < repeatedFailureFactor*timeout))
 	d.control, d.failureTime = control, now
+}
+
+// checkPartition runs once per tick. The control connection sends at least every fifth of Options.Timeout,
+// and the peer's kernel acknowledges that whatever the peer's load and own timeout.
+func (l *link) checkPartition() {
+	control := l.control.active.Load()
+	if control == nil {
+		return
+	}
+	if info, err := control.readTCPInfo(); err == nil && time.Duration(info.Last_ack_recv)*time.Millisecond > l.transport.options.Timeout/3 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.blackHole.partitionTime = clock.ReadMonotonic()
+	}
 }
 
 func (l *link) needsSmallSegments() bool {

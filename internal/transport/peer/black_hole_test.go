@@ -75,3 +75,34 @@ func TestFailureJustAfterNewControlConnectionIsIgnored(t *testing.T) {
 		t.Error("hasRepeated is true, although the control connection has outlasted only one stall")
 	}
 }
+
+func TestFailuresDuringPartitionAreIgnored(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	nodes, membership := newNodes(t, 2)
+	for _, node := range nodes {
+		node.options.SupportedVersion, node.options.Timeout = controlVersion, timeout
+	}
+	// Only the first node dials.
+	nodes[1].startMember(t, testClusterID, membership[1:])
+	nodes[0].startMember(t, testClusterID, membership)
+	testutil.RequireNoError(t, nodes[0].savePromise(controlVersion))
+	l := (*nodes[0].links.Load())[2]
+	testutil.WaitUntil(t, "the control connection is open", func() bool { return l.control.active.Load() != nil })
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	descriptor := l.control.active.Load().socket.stream.GetDescriptor()
+	testutil.RequireNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	var detector blackHoleDetector
+	testutil.WaitUntil(t, "the partition is recorded", func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		detector = l.blackHole
+		return detector.partitionTime != 0
+	})
+	control := &connection{}
+	for _, delay := range []time.Duration{0, timeout / 2, timeout, 2 * timeout} {
+		if detector.recordFailure(control, detector.partitionTime+delay, timeout); detector.hasRepeated != (delay == 2*timeout) {
+			t.Errorf("after the failure %v after the partition, hasRepeated is %t", delay, detector.hasRepeated)
+		}
+	}
+}

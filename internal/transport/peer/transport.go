@@ -304,6 +304,7 @@ func (t *Transport) serveIncoming(c *connection, acceptTLS func() error) {
 func (t *Transport) checkConnections() {
 	for clock.SleepUntilTick(t.ctx, t.options.Timeout/ticksPerTimeout) {
 		for _, l := range *t.links.Load() {
+			l.checkPartition()
 			var lossRatio float64
 			for _, c := range l.listAllConnections() {
 				c.checkLiveness()
