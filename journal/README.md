@@ -219,6 +219,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
 | [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
 | [small-memory-limit](small-memory-limit.md) | A full replica with the most watches exceeded a limit of 128 MiB |
+| [restart-memory](restart-memory.md) | A start can exceed a memory limit of 128 MiB |
 | [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |
