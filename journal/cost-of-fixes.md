@@ -28,3 +28,14 @@ The same method, with `0f4185e` and `4b9e674`. The figures are thousand requests
 | `--topology aggregated -- put --value-size 16` | 232, 225, 225 | 103, 103, 110 | **-54%** |
 
 In the last row the clients reach a proxy over TCP, where each write now waits for [two PINGs](write-order.md). That row was not measured on `48552e0`.
+
+## With one transport, and separate connections for large reads
+
+The same method, with `0f4185e` and `7fb9453`.
+
+| Arguments | `0f4185e` | `7fb9453` | Change of the median |
+|---|---|---|---|
+| `--tls --auth -- put --value-size 16` | 383, 424, 400 | 389, 362, 394 | -3%, within the earlier range |
+| `--tls --auth -- get --hot-keys` | 915, 911, 883 | 822, 862, 935 | -5%; the ranges overlap |
+| `--topology deployed -- put --value-size 16` | 237, 255, 237 | 177, 163, 192 | **-25%** |
+| `--topology aggregated -- put --value-size 16` | 199, 176, 236 | 82, 84, 93 | **-58%** |

@@ -18,5 +18,7 @@ A renewal of lease 0 identifies grpc-proxy: it answers with TTL -1, and etcd wit
 **Cost.** Before its first grant, a client makes [one call that tells Quorate from etcd](etcd-restore.md#a-revision-that-has-caught-up). On etcd, one renewal for each connection. Behind grpc-proxy, one call for each renewal, which Python makes sequentially.
 
 **Limits.** The remaining TTL is rounded down to seconds, so healthy locks behind grpc-proxy need a TTL of at least 4 s. A client that has identified its cluster as Quorate does not look for grpc-proxy among its other endpoints.
+A probe for each connection would close that, but adds a call to the first renewal after every failover. It has not been tried.
+`TestKnownIssueShortSessionEndsBehindGRPCProxy` and `TestKnownIssueSessionTrustsGRPCProxyAfterFailoverFromQuorate` show the two limits.
 
 **Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `test_session_through_grpc_proxy_counts_only_executed_renewals`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"quorate/client"
@@ -89,11 +90,7 @@ func (s staleRenewalStream) answerRenewals() (err error) {
 	return err
 }
 
-func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
-	t.Parallel()
-	const ttlSeconds = 15
-	c, etcdAddress := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.StartEtcd(t)
-	upstream := c.NewClient(etcdAddress)
+func startStaleRenewalRelay(t *testing.T, upstream *clientv3.Client, ttlSeconds int64) string {
 	relayAddress, _ := startRestartableServer(t, func() *grpc.Server {
 		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
 			if info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
@@ -102,6 +99,14 @@ func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
 			return handleCall(service, stream)
 		})
 	})
+	return relayAddress
+}
+
+func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
+	t.Parallel()
+	const ttlSeconds = 15
+	c, etcdAddress := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.StartEtcd(t)
+	relayAddress := startStaleRenewalRelay(t, c.NewClient(etcdAddress), ttlSeconds)
 	openSession := func(upstream string) *client.Session {
 		store := openLibrary(t, client.Config{Endpoints: []string{startGRPCProxy(t, upstream)}, TTL: ttlSeconds * time.Second})
 		return testutil.RequireResult(store.NewSession(t.Context()))(t)
@@ -110,4 +115,28 @@ func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
 	time.Sleep(stale.GetTTL() * 4 / 5)
 	testutil.RequireNoError(t, healthy.Context().Err())
 	requireErrorIs(t, stale.Context().Err(), context.Canceled)
+}
+
+func TestKnownIssueSessionTrustsGRPCProxyAfterFailoverFromQuorate(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const ttlSeconds = 15
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	upstream := c.NewClient()
+	grpcProxy := c.NewClient(startGRPCProxy(t, startStaleRenewalRelay(t, upstream, ttlSeconds)))
+	endpoint, restartServer := startRestartableServer(t, func() *grpc.Server { return newRelayServer(upstream, nil) })
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttlSeconds * time.Second})
+	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
+	restartServer(func() { upstream = grpcProxy })
+	time.Sleep(session.GetTTL() * 4 / 5)
+	requireErrorIs(t, session.Context().Err(), context.Canceled)
+}
+
+func TestKnownIssueShortSessionEndsBehindGRPCProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	store := openLibrary(t, client.Config{Endpoints: []string{startGRPCProxy(t, cluster.StartEtcd(t))}, TTL: 2 * time.Second})
+	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
+	time.Sleep(5 * session.GetTTL())
+	testutil.RequireNoError(t, session.Context().Err())
 }
