@@ -58,3 +58,15 @@ Node workers with synchronous tasks of 1 s completed as many calls as on `0f4185
 Pacing does not cover the CPU: at three times the peak of replicas with under 2% of a core, 29 to 319 of 600 sessions ended in three runs, against 177 and 548 before.
 
 **Tests.** test/overload: `SmallCallsOnLinkThatDropsPacketsLoseNoLease`. rpc: `CongestionNeedsHeavyLossThatLastsOrFollowsSurge`.
+
+## Two links
+
+**Found by** a tester (a model) that wrote none of the code. Both cases are open. Each figure is one run, without an exact control.
+
+**Symptom.** Forty Go clients offered three times their link's capacity, beside four on another link with 0.5% loss. 25 lost their sessions, against 32 on `0f4185e`.
+The four had 4 timeouts in 71 large calls, against none on `0f4185e`, and kept their leases.
+
+**Cause, by reading.** The evidence is summed per server. Another link's bytes hide the surge, and its packets dilute the loss ratio. In turn, one lost packet makes a connection share any congestion.
+The fix stays, because the leases that it saves matter more than those timeouts. Evidence per link has not been tried.
+
+**Tests.** `TestKnownIssueBusyLinkHidesCongestionOfAnother` and `TestKnownIssueSingleLossSharesCongestionOfAnotherLink` show the two causes, without processes.

@@ -97,7 +97,6 @@ func overloadLinkWithSmallCalls(t *testing.T, dialOptions ...grpc.DialOption) {
 	clients.requireLiveSessions(t)
 }
 
-// After each pause of the process, a call waits until all other sockets have been read, in case they hold the cancellation of an earlier write.
 func TestKnownIssueRackProxyUnderSmallQuotaLosesGoodput(t *testing.T) {
 	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor"
 )
 
 // trafficPhase has one call and one packet in each direction per callInterval.
@@ -59,5 +60,25 @@ func TestKnownIssueLatencyJumpAfterSurgeCountsAsCongestion(t *testing.T) {
 	t.Parallel()
 	if detectCongestion(lightTraffic, trafficPhase{time.Second, time.Millisecond, 0}, latencyJump) {
 		t.Error("congestion is true, expected false")
+	}
+}
+
+// One link has the surge with 20% loss that is detected above. Another carries five times its peak throughout, with 3% loss.
+func TestKnownIssueBusyLinkHidesCongestionOfAnother(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if !detectCongestion(trafficPhase{10 * time.Second, time.Second / 5100, 0.03}, trafficPhase{10 * time.Second, time.Second / 6000, (0.2 + 5*0.03) / 6}) {
+		t.Error("congestion is false, expected true")
+	}
+}
+
+func TestKnownIssueSingleLossSharesCongestionOfAnotherLink(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c, now := &connection{server: &Server{}}, time.Minute
+	c.server.linkCongestion.congestionTime.recordEvent(now)
+	c.linkState.recordCounts(now, reactor.PacketCounts{SentCount: 1000, LostCount: 1})
+	if c.isCongestedSince(now - time.Second) {
+		t.Error("a connection that lost 1 of 1,000 packets counts as congested")
 	}
 }
