@@ -32,3 +32,11 @@ The end of the stream's context now releases it too (`TestUnreadStreamReleasesIt
 **Cost.** Two mutex operations per request. A process completes at most its slots' number of requests per round trip. The pollers' refusals are not counted in the metrics.
 
 **Tests.** `TestExcessCallsAreRefusedUnexecuted`, `TestCallsBehindStalledRequestsAreUnavailable` and `TestSmallProxyServesBurstOfWaiters` failed before. `request_limiter_test.go` and `TestCallLimitRefusesOnlyItsMethods` cover the order and the pollers.
+
+## Many cores
+
+**Open.** A rerun of the tester's case with replicas that started on 32 cores, and then got a quota of 19 to 27% of one, lost 22 and 68 of 160 sessions, and up to 5 of 20 behind host proxies.
+Two earlier builds with this fix failed too. One run on four cores lost none.
+
+The likely cause is that the slots follow the core count at the start: 2,048 instead of 256. A count that follows the measured delay has not been tried.
+`TestKnownIssueLockBurstStarvesThrottledReplicasWithManyCores` shows it.

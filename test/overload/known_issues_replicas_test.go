@@ -2,10 +2,16 @@ package overload
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -46,4 +52,56 @@ func TestKnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions(t *testing.T) 
 	successRate := offerCalls(t.Context(), overloadFactor*capacity, 15*time.Second, clients.sendSmallCall)
 	t.Logf("the capacity is %.0f calls/s, and %.0f calls/s succeed in the burst", capacity, successRate)
 	clients.requireLiveSessions(t)
+}
+
+// overloadReplicasWithManyCores limits the CPU time of replicas that have sized their bounds for 32 cores, and offers callRate calls a second.
+func overloadReplicasWithManyCores(t *testing.T, callRate float64, sendCall func(ctx context.Context, c *cluster.Cluster, clients directClients, index int) error) {
+	skipWithoutRoot(t)
+	t.Parallel()
+	const clientCount, ttlSeconds, quotaCores = 160, 10, 0.1
+	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=32"}})
+	clients := startDirectClients(t, c, clientCount, ttlSeconds, c.GetEndpoints()...)
+	for _, replica := range c.Replicas {
+		replica.LimitCPU(quotaCores)
+	}
+	sendIndexedCall := func(ctx context.Context, index int) error { return sendCall(ctx, c, clients, index) }
+	t.Logf("%.0f of %.0f calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, sendIndexedCall), callRate)
+	clients.requireLiveSessions(t)
+}
+
+func TestKnownIssueLockBurstStarvesThrottledReplicasWithManyCores(t *testing.T) {
+	testutil.ExpectFailure(t)
+	overloadReplicasWithManyCores(t, 2000, func(ctx context.Context, _ *cluster.Cluster, clients directClients, index int) error {
+		session := clients[index%len(clients)]
+		locks := v3lockpb.NewLockClient(session.Client().ActiveConnection())
+		response, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: fmt.Append(nil, "job/", index), Lease: int64(session.Lease())})
+		if err == nil {
+			_, err = locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: response.Key})
+		}
+		return err
+	})
+}
+
+// Each timeout closes an HTTP/1.1 connection, so the next request needs a handshake.
+func TestKnownIssueHandshakeBurstStarvesThrottledReplicasWithManyCores(t *testing.T) {
+	testutil.ExpectFailure(t)
+	var configuration sync.Once
+	transport := &http.Transport{MaxIdleConnsPerHost: 1000, MaxConnsPerHost: 2000}
+	t.Cleanup(transport.CloseIdleConnections)
+	overloadReplicasWithManyCores(t, 1000, func(ctx context.Context, c *cluster.Cluster, _ directClients, index int) error {
+		configuration.Do(func() { transport.TLSClientConfig = c.BuildTLSConfig("root") })
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Replicas[index%len(c.Replicas)].GetURL("/v3/kv/range"), strings.NewReader(`{"key": "YQ=="}`))
+		if err != nil {
+			return err
+		}
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if _, err = io.Copy(io.Discard, response.Body); err == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the status is %s", response.Status)
+		}
+		return err
+	})
 }
