@@ -65,7 +65,11 @@ func overloadReplicasWithManyCores(t *testing.T, callRate float64, sendCall func
 		replica.LimitCPU(quotaCores)
 	}
 	sendIndexedCall := func(ctx context.Context, index int) error { return sendCall(ctx, c, clients, index) }
-	t.Logf("%.0f of %.0f calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, sendIndexedCall), callRate)
+	// The capacity is about 300 calls a second.
+	const minSuccessRate = 100
+	if successRate := offerCalls(t.Context(), callRate, 30*time.Second, sendIndexedCall); successRate < minSuccessRate {
+		t.Errorf("%.0f of %.0f calls/s succeed, expected at least %d", successRate, callRate, minSuccessRate)
+	}
 	clients.requireLiveSessions(t)
 }
 
