@@ -7,7 +7,7 @@ QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|ov
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -66,7 +66,7 @@ test-fuzz:
 
 # `make test` runs the tests that are omitted here. SEQUENTIAL_TESTS drive the store or a model from one goroutine, and take minutes under
 # the race detector. It also cannot meet the request rates or memory limits of test/watch, test/isolation and the skipped bench tests.
-SEQUENTIAL_TESTS := TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel|TestPrefetchChangesNoResult|TestOverloadKeepsGoodputAndEnds|TestOverloadOfIrregularBottleneck
+SEQUENTIAL_TESTS := TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel|TestPrefetchChangesNoResult|TestOverloadKeepsGoodputAndEnds|TestOverloadOfIrregularBottleneck|TestSmallLeaseExpiresBeforeBacklogOfLargeLeases|TestQuotaUseIsExactAndIndependentOfLocalTiming
 # Each of these tests starts a cluster whose processes use several cores. Instrumented, one bcrypt hash takes about a second.
 PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -p 1 -parallel $$(($$(nproc) / 4 + 1)) -timeout 30m
 test-race: bin/etcd bin/etcdctl
@@ -75,8 +75,12 @@ test-race: bin/etcd bin/etcdctl
 	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 # With the newest grpcio and protobuf, and with the oldest supported ones, which are Debian's.
-test-python: build bin/python bin/etcd bin/etcdctl
+test-python: test-python-newest test-python-oldest
+
+test-python-newest: build bin/python bin/etcd bin/etcdctl
 	cd python && PYTHONPATH=src ../bin/python/bin/pytest --quiet
+
+test-python-oldest: build bin/etcd bin/etcdctl
 	cd python && PYTHONPATH=src /usr/bin/python3 -m pytest --quiet --ignore tests/test_install.py
 
 PYTHON_SOURCES := --config pyproject.toml . ../test/fault/testdata
