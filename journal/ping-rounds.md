@@ -9,7 +9,7 @@
 **Fix.** Until a TCP connection has answered two PINGs, its writes wait for such a *round* in their lane, for up to 1 s. They have no credit and no position, and delay only their own connection.
 A write of the lock service releases its slot when it waits there, or loses its position.
 
-**Still open.** A small proxy refuses a burst of first writes (`TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients`). Until a connection has answered, it looks like a near one whose cancellation is delayed. So its write must be kept for two round trips, or refused.
+**Still open.** A small proxy refuses a burst of first writes (`TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients`). Until a connection has answered, it looks like a near one whose cancellation is delayed. So its write must be kept for [a round trip](#the-wait-failed-writes-of-healthy-clients), or refused.
 
 **Cost.** One run each, with real processes, a round trip of 200 ms and puts of 100 KB:
 
@@ -22,6 +22,35 @@ A write of the lock service releases its slot when it waits there, or loses its 
 Up to a round trip of 20 ms, the first write takes two more round trips. It is still confirmed at its position, and at 15 ms holds the others for about 30 ms as before.
 
 **Tests.** `TestFirstWritesOfDistantClientsDelayNoOther`, `TestSilentClientHoldsNoSlotOfLockService`, `TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder`, `TestHeldRequestDelaysOnlyItsClient`.
+
+## The wait failed writes of healthy clients
+
+**Found by** a tester (a model) that wrote none of the code. The third row was found in review.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A default proxy refused first puts of one fast, distant client | They counted toward the client's 16 MiB, and each waited for PINGs of its own | Only the client's share of the memory limits them, and all continue when the connection is measured |
+| A first write with a timeout below three round trips failed | It waited for the second ACK | If the first ACK took over 40 ms and the second is missing after 40 ms, the verdict is already certain |
+| With a timeout below two round trips, *every* write of an otherwise idle client failed | An ACK that arrived without an open stream did not count, so the connection never became slow | It counts if a stream was still open 10 ms after its PING |
+
+One run each, with real processes and a round trip of 200 ms:
+
+| | `0f4185e` | Before | After |
+|---|---|---|---|
+| Refused of one client's 900 puts of 100 KB in 3 s | 0 | 77 | 0 |
+| Timed out of 5 puts with a timeout of 350 ms | 0 | 5 | 1 |
+| Refused of 600 clients' first puts of 100 KB in 1 s, with a heap limit of 205 MiB | 0 | 156 | 0 |
+| Their median | 208 ms | 621 ms | 446 ms |
+| Refused of the same in 0.4 s | 0 | 428 | 256 |
+
+The small proxy's test then passed, so its values grew from 60 to 240 KB.
+
+**Cost.** A slow connection's first write no longer sees a cancellation that arrives during the second round trip. Its later writes never did.
+
+**What remains.** A first write takes two round trips and 40 ms (`TestKnownIssueFirstWriteOfDistantClientNeedsTwoRoundTrips`). To take one, the verdict would have to precede the write,
+from the kernel's round trip or from PINGs at the handshake. A near client that was busy or congested at that time would then lose the order of its first write, so neither was built.
+
+**Tests.** `TestFirstWritesOfDistantClientAreNotRefused`, `TestHeldRequestsAreExemptFromClientLimit`, `TestFirstWriteOfDistantClientNeedsUnderThreeRoundTrips`, `TestTimedOutWriteMarksConnectionAsSlow`.
 
 ## A failed attempt at the order of slow connections
 

@@ -26,7 +26,7 @@ func (c *forwardedCall) holdWrite(flushQueue *rpc.FlushQueue) {
 			c.lane.releaseHold(flushQueue, &c.queued)
 		}
 	})
-	if rpc.GetPinger(c.client).AwaitPings(flushQueue, releaseHold) {
+	if rpc.GetPinger(c.client).AwaitMeasurement(flushQueue, releaseHold) {
 		flushQueue.RunAfter(holdTimeout, releaseHold)
 	} else {
 		releaseHold(flushQueue)

@@ -102,7 +102,7 @@ func TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients(t *testing.T) {
 		conn := newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 400 * time.Millisecond}, nil)
 		writers.Go(func() error {
 			defer conn.Close()
-			_, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 60_000)})
+			_, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 240_000)})
 			return err
 		})
 		time.Sleep(time.Second / clientCount)

@@ -21,3 +21,16 @@ func TestHeldRequestDelaysOnlyItsClient(t *testing.T) {
 		t.Error("the released requests did not start in the order of their arrival")
 	}
 }
+
+func TestHeldRequestsAreExemptFromClientLimit(t *testing.T) {
+	var queue Queue[int]
+	queue.Initialize(1 << 20)
+	held := &Request[int]{Cost: maxClientCost, IsHeld: true}
+	verdicts := [...]Verdict{queue.AddRequest(1, held), queue.AddRequest(1, &Request[int]{Cost: maxClientCost}), queue.AddRequest(1, &Request[int]{Cost: 1})}
+	if expected := [...]Verdict{Waiting, Waiting, Refused}; verdicts != expected {
+		t.Fatalf("the verdicts are %v, expected %v", verdicts, expected)
+	}
+	if queue.AddRequest(1, &Request[int]{Cost: 1 << 19, IsHeld: true}) != Refused {
+		t.Error("a held request exceeds its client's share of maxWaitingCost, expected a refusal")
+	}
+}

@@ -26,7 +26,7 @@ const (
 	maxSmallCost = 8
 	// maxLargeCost bounds one client's large requests in flight. It is twice what a replica commits at once, so more would only delay others.
 	maxLargeCost = 4 << 10
-	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
+	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most, apart from its exemptCost.
 	maxClientCost = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
 	overloadTimeout = 30 * time.Millisecond
@@ -61,6 +61,8 @@ type client[Owner any] struct {
 	weight                    int
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
+	// exemptCost is the part of waitingCost that holds have caused, instead of the client's own excess.
+	exemptCost int
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
 	finishTag         float64
 	isReady, isListed bool
@@ -138,7 +140,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 		q.startRequest(now, r)
 		return Started
 	}
-	if waitingCost := c.waitingCost + r.Cost; (waitingCost > maxClientCost && r.Class != ClassEssential) ||
+	if waitingCost := c.waitingCost + r.Cost; (waitingCost-c.exemptCost > maxClientCost && r.Class != ClassEssential) ||
 		!budget.IsWithinShare(waitingCost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
 		q.releaseIdleClient(c)
 		return Refused
@@ -146,7 +148,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c.waiting = append(c.waiting, r)
 	c.waitingCost += r.Cost
 	if q.waitingCost += r.Cost; r.IsHeld {
-		q.heldCost += r.Cost
+		q.heldCost, c.exemptCost = q.heldCost+r.Cost, c.exemptCost+r.Cost
 	}
 	if q.markListed(c); len(c.waiting) == 1 {
 		q.markReady(c)
@@ -276,6 +278,7 @@ func (q *Queue[Owner]) removeWaiting(c *client[Owner], isNewest bool) (r *Reques
 		r, c.waiting[0], c.waiting = c.waiting[0], nil, c.waiting[1:]
 	}
 	c.waitingCost -= r.Cost
+	c.exemptCost = min(c.exemptCost, c.waitingCost)
 	q.waitingCost -= r.Cost
 	return r
 }

@@ -5,6 +5,8 @@ import "time"
 const (
 	// maxAckLatency lets the up to three PINGs of a confirmation end within the 30 ms for which a proxy holds other calls.
 	maxAckLatency = 10 * time.Millisecond
+	// If the first two PINGs fit in maxMeasurementDuration, for which a proxy holds other calls, the first write is still confirmed by PINGs.
+	maxMeasurementDuration = 4 * maxAckLatency
 	// ackVerdictCount consecutive ACKs change the verdict. A pause or an outage delays only one.
 	ackVerdictCount = 2
 	// slowVerdictLifetime keeps an idle connection from staying slow because of a past congestion.
@@ -27,11 +29,15 @@ func (a *ackLatency) isSlow(now time.Duration) bool {
 // startSeries precedes a PING that does not directly follow an ACK.
 func (a *ackLatency) startSeries() { a.lateCount, a.promptCount = 0, 0 }
 
+// markSlow sets a verdict that outlasts the next PING.
+func (a *ackLatency) markSlow(now time.Duration) {
+	a.slowEndTime = now + slowVerdictLifetime + 2*(now-a.pingTime)
+}
+
 func (a *ackLatency) recordAck(now time.Duration) {
-	if latency := now - a.pingTime; latency > maxAckLatency {
+	if now-a.pingTime > maxAckLatency {
 		if a.lateCount, a.promptCount = a.lateCount+1, 0; a.lateCount >= ackVerdictCount || a.isSlow(a.pingTime) {
-			// The verdict must outlast the next PING.
-			a.slowEndTime = now + slowVerdictLifetime + 2*latency
+			a.markSlow(now)
 		}
 	} else if a.lateCount, a.promptCount, a.hasPromptAck = 0, a.promptCount+1, true; a.promptCount >= ackVerdictCount {
 		a.slowEndTime = 0

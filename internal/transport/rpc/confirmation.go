@@ -59,6 +59,11 @@ type confirmations struct {
 	pending []confirmation
 	// unread holds the tasks that wait for the poller instead of a PING.
 	unread []Flusher
+	// unmeasured holds the tasks that wait for isMeasured.
+	unmeasured []Flusher
+	isMeasured bool
+	// streamEndTime is when a stream last ended while a PING was outstanding.
+	streamEndTime time.Duration
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
 	ackCount      uint64
 	firstPingTime time.Duration
@@ -87,9 +92,8 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing b
 	} else {
 		c.addConfirmationLocked(flushQueue, confirmation{task: task, maySkipPing: true})
 	}
-	if isSlow && len(c.confirmations.pending) == 0 {
-		// These PINGs only measure the latency.
-		c.addConfirmationLocked(flushQueue, confirmation{task: FlusherFunc(func(*FlushQueue) {})})
+	if isSlow {
+		c.measureLatencyLocked(flushQueue)
 	}
 	return true
 }
@@ -136,7 +140,7 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	// After the last call of a draining connection, its socket is shut down.
 	c.confirmations.releaseTasks(flushQueue, c.isDraining && c.streams.Count == 0)
 	if isTCP := c.remoteHost != ""; isTCP {
-		c.recordAckLatencyLocked(flushQueue.GetPollTime())
+		c.recordAckLatencyLocked(flushQueue)
 	}
 	if len(c.confirmations.pending) > 0 {
 		c.sendConfirmationPingLocked(flushQueue)
@@ -144,15 +148,22 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	return true
 }
 
-func (c *connection) recordAckLatencyLocked(now time.Duration) {
-	// Some libraries read their socket only during a call. And if the first two PINGs
-	// fit in the time for which a proxy holds other calls, the first write is still confirmed by PINGs.
-	if c.streams.Count == 0 || (c.confirmations.ackCount == ackVerdictCount && now-c.confirmations.firstPingTime <= 4*maxAckLatency) {
-		c.confirmations.latency.lateCount = 0
+func (c *connection) recordAckLatencyLocked(flushQueue *FlushQueue) {
+	now, latency := flushQueue.GetPollTime(), &c.confirmations.latency
+	// Some libraries read their socket only during a call, so an ACK is late only if a call has waited for it.
+	wasIdle := c.streams.Count == 0 && c.confirmations.streamEndTime-latency.pingTime <= maxAckLatency
+	isMeasurementLate := now-c.confirmations.firstPingTime > maxMeasurementDuration
+	if wasIdle || (c.confirmations.ackCount == ackVerdictCount && !isMeasurementLate) {
+		latency.lateCount = 0
 	}
-	if c.confirmations.latency.recordAck(now); !c.confirmations.latency.isSlow(now) {
-		return
+	if latency.recordAck(now); latency.isSlow(now) {
+		c.skipPendingPingsLocked()
+	} else if c.confirmations.ackCount == 1 && isMeasurementLate {
+		flushQueue.RunAfter(maxMeasurementDuration, c.handleSecondAckTimeout)
 	}
+}
+
+func (c *connection) skipPendingPingsLocked() {
 	c.confirmations.pending = slices.DeleteFunc(c.confirmations.pending, func(pending confirmation) bool {
 		if pending.maySkipPing {
 			c.awaitInputLocked(pending.task)
@@ -167,5 +178,7 @@ func (c *confirmations) releaseTasks(flushQueue *FlushQueue, haveCallsEnded bool
 	for ; count < len(c.pending) && (haveCallsEnded || c.pending[count].requiredAckCount <= c.ackCount); count++ {
 		flushQueue.Defer(c.pending[count].task)
 	}
-	c.pending = slices.Delete(c.pending, 0, count)
+	if c.pending = slices.Delete(c.pending, 0, count); haveCallsEnded || c.ackCount == ackVerdictCount {
+		c.finishMeasurement(flushQueue)
+	}
 }

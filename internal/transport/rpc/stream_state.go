@@ -111,6 +111,9 @@ func (c *connection) addStreamLocked(s *stream) {
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	c.streams.RemoveStream(s.id)
 	c.releaseStreamLocked()
+	if len(c.confirmations.pending) > 0 {
+		c.confirmations.streamEndTime = flushQueue.GetPollTime()
+	}
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
 	if c.isDraining && !c.isClosed {
