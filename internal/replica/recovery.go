@@ -86,6 +86,12 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 			return err
 		}
 	}
+	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
+	if disk.recovered.OmitsCommands {
+		if err := r.replayFromDisk(disk.log, &state); err != nil {
+			return fmt.Errorf("replay WAL: %w", err)
+		}
+	}
 	r.apply.publishApplied()
 	diskID, sequence, hasWitness := config.Witness.Load()
 	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
@@ -140,7 +146,6 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 			return fmt.Errorf("update witness: %w", err)
 		}
 	}
-	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
 	r.signalStage(StageConsensus)
 	return nil
 }

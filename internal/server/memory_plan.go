@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/replica"
@@ -35,6 +36,11 @@ func (c *Config) getOutputBytes() int64 { return min(budget.DefaultLimitBytes, c
 
 func (c *Config) getRetainedLogBytes() int64 {
 	return min(replica.DefaultRetainedLogBytes, c.MemoryLimitBytes/32)
+}
+
+// getMaxRecoveredBytes returns the size of the log that a start may load, which then shrinks to the retained log.
+func (c *Config) getMaxRecoveredBytes() int64 {
+	return 4 * min(max(c.SnapshotLogBytes, c.getRetainedLogBytes()), math.MaxInt64/4)
 }
 
 // getMaxInflightBytes keeps a follower's backlog, which is eight times as large, within a sixteenth of the limit.
@@ -78,9 +84,7 @@ func (c *Config) fitMemoryLimit() error {
 	}
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, min(replica.DefaultHistoryBytes, c.MemoryLimitBytes/16))
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, min(replica.DefaultSnapshotLogBytes, c.MemoryLimitBytes/32))
-	// A restart loads up to four times SnapshotLogBytes, which then shrinks to the retained log.
-	logBytes := 4 * float64(max(c.SnapshotLogBytes, c.getRetainedLogBytes()))
-	stateBytes := float64(c.getHeapLimitBytes()-c.getOutputBytes()-min(maxQueueBytes, c.MemoryLimitBytes/4)) - logBytes
+	stateBytes := float64(c.getHeapLimitBytes()-c.getOutputBytes()-min(maxQueueBytes, c.MemoryLimitBytes/4)) - float64(c.getMaxRecoveredBytes())
 	fittingQuotaBytes := int64(max(stateBytes*100/statePercent-float64(c.HistoryBytes), 0)) &^ (1<<20 - 1)
 	switch {
 	case c.QuotaBytes == 0 && fittingQuotaBytes == 0:

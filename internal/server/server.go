@@ -177,7 +177,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		MaxInflightBytes:      s.config.getMaxInflightBytes(),
 		MaxPendingBytes:       s.config.getMaxPendingBytes(),
 		SnapshotLogBytes:      s.config.SnapshotLogBytes,
-		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
+		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes), MaxRecoveredBytes: s.config.getMaxRecoveredBytes()},
 		Snapshots:             snapshot.Options{MinimizesMemory: s.config.hasSmallMemory(), ObserveLoad: s.prefaultForLoad},
 		ObserveSync:           s.syncLatency.Observe,
 		ObserveInstall:        memory.ScheduleRelease,

@@ -11,8 +11,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueFirstStartAfterUpgradeExceedsSmallestMemoryLimit(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit(t *testing.T) {
 	const limitMiB, keyCount = 128, 120
 	value := make([]byte, 100_000)
 	rand.Read(value)

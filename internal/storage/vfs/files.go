@@ -66,8 +66,8 @@ func ReadFile(fileSystem FS, path string, buffer []byte) (content []byte, err er
 	return buffer[:size], err
 }
 
-// ReadBlocks returns the bytes [startOffset, endOffset) of a file, or io.EOF if it is shorter. Both are multiples of BlockBytes.
-// It reuses buffer like ReadFile.
+// ReadBlocks returns the bytes [startOffset, endOffset) of a file. Both are multiples of BlockBytes.
+// A shorter file yields zeros for the rest, and io.EOF. It reuses buffer like ReadFile.
 func ReadBlocks(fileSystem FS, path string, startOffset, endOffset int, buffer []byte) ([]byte, error) {
 	file, err := fileSystem.OpenFile(path)
 	if err != nil {
@@ -77,7 +77,8 @@ func ReadBlocks(fileSystem FS, path string, startOffset, endOffset int, buffer [
 		buffer = AllocateBlocks(endOffset - startOffset)
 	}
 	buffer = buffer[:endOffset-startOffset]
-	_, err = file.ReadAt(buffer, int64(startOffset))
+	byteCount, err := file.ReadAt(buffer, int64(startOffset))
+	clear(buffer[byteCount:])
 	return buffer, errors.Join(err, file.Close())
 }
 

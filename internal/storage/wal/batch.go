@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -120,9 +119,11 @@ func decodeHeader(content []byte, segmentNumber uint64) (batch, error) {
 	}, nil
 }
 
-// decodeEntries completes b, whose valid header starts content. The entries do not alias content.
+func getPayloadBytes(header []byte) uint64 { return binary.LittleEndian.Uint64(header[72:]) }
+
+// decodeEntries completes b, whose valid header starts content. The entries alias content.
 func decodeEntries(content []byte, b *batch) (isIntact bool) {
-	payloadBytes := binary.LittleEndian.Uint64(content[72:])
+	payloadBytes := getPayloadBytes(content)
 	if payloadBytes > uint64(len(content)-batchHeaderBytes) {
 		return false
 	}
@@ -130,7 +131,7 @@ func decodeEntries(content []byte, b *batch) (isIntact bool) {
 	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(content[80:]) {
 		return false
 	}
-	for payload = bytes.Clone(payload); len(payload) >= entryHeaderBytes; {
+	for len(payload) >= entryHeaderBytes {
 		end := entryHeaderBytes + int(binary.LittleEndian.Uint32(payload[17:]))
 		if end > len(payload) {
 			return false

@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 	"sort"
 
@@ -51,9 +53,8 @@ type logIndex struct {
 	pinnedIndex   uint64
 }
 
-// addBatch records that b lies at offset in a file that had fileBytes before b was written.
-func (x *logIndex) addBatch(b *batch, offset, fileBytes int) {
-	endOffset := offset + b.getEncodedBytes()
+// addBatch records that b lies in [offset, endOffset) of a file that had fileBytes before b was written.
+func (x *logIndex) addBatch(b *batch, offset, endOffset, fileBytes int) {
 	if offset == 0 {
 		x.segments = append(x.segments, segmentInfo{number: b.segmentNumber, firstIndex: b.firstIndex})
 	}
@@ -135,21 +136,37 @@ func (x *logIndex) findExtent(index uint64) (_ extent, lastIndex uint64, isFound
 // ReadEntries returns about extentBytes of durable entries, from firstIndex to at most maxIndex.
 // It returns none if the log does not hold firstIndex, or its extent exceeds maxReadBytes. No write may replace these entries meanwhile.
 func (l *Log) ReadEntries(firstIndex, maxIndex uint64) ([]raft.Entry, error) {
+	return l.readExtent(firstIndex, maxIndex, maxReadBytes)
+}
+
+// ReadRecovered returns one or more leading elements of recovered, a part of Recovered.Entries, with their Data. It must precede Prepare.
+func (l *Log) ReadRecovered(recovered []raft.Entry) ([]raft.Entry, error) {
+	entries, err := l.readExtent(recovered[0].Index, recovered[len(recovered)-1].Index, math.MaxInt)
+	hasSamePosition := func(left, right raft.Entry) bool { return left.Index == right.Index && left.Term == right.Term }
+	if err == nil && (len(entries) == 0 || !slices.EqualFunc(entries, recovered[:min(len(entries), len(recovered))], hasSamePosition)) {
+		return nil, fmt.Errorf("the %d entries from index %d differ from the recovered ones", len(entries), recovered[0].Index)
+	}
+	return entries, err
+}
+
+func (l *Log) readExtent(firstIndex, maxIndex uint64, maxBytes int) ([]raft.Entry, error) {
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
 	l.indexMutex.Lock()
 	found, lastIndex, isFound := l.index.findExtent(firstIndex)
 	l.indexMutex.Unlock()
-	if !isFound || found.endOffset-found.startOffset > maxReadBytes {
+	if !isFound || found.endOffset-found.startOffset > maxBytes {
 		return nil, nil
 	}
 	path := l.pool.getPath(found.segmentNumber, segmentSuffix)
 	var err error
-	if l.readBuffer, err = vfs.ReadBlocks(l.pool.fileSystem, path, found.startOffset, found.endOffset, l.readBuffer); err != nil {
+	l.readBuffer, err = vfs.ReadBlocks(l.pool.fileSystem, path, found.startOffset, found.endOffset, l.readBuffer)
+	// Recovery accepts a batch whose file ends within its padding.
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	// A file that was recycled during the read holds batches with another segment number, or a client's bytes.
-	scan, err := scanSegment(l.readBuffer, found.segmentNumber)
+	scan, err := scanSegment(&segmentReader{fileBytes: len(l.readBuffer), window: l.readBuffer}, found.segmentNumber, &dataFilter{minIndex: firstIndex})
 	if err != nil || scan.endOffset != len(l.readBuffer) || *scan.logID != logID(l.diskID[:]) {
 		return nil, errors.Join(fmt.Errorf("%s has no intact batch at offset %d", path, found.startOffset+scan.endOffset), err)
 	}

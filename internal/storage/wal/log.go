@@ -37,6 +37,8 @@ type Options struct {
 	SegmentBytes int64
 	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
 	RetainedBytes int64
+	// MaxRecoveredBytes, if not 0, is the size of the entries' Data above which Open sets Recovered.OmitsCommands.
+	MaxRecoveredBytes int64
 	// TakeFreeFile, if set, may move a former segment of this log to path, once nothing else needs that file.
 	TakeFreeFile func(path string) (isMoved bool)
 }
@@ -77,12 +79,18 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
-	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
+	filter := dataFilter{minIndex: snapshotPosition.Index + 1, maxBytes: options.MaxRecoveredBytes}
+	scans, err := l.scanSegments(numbers, snapshotPosition.Index, &filter)
 	if err != nil {
 		return nil, Recovered{}, err
 	}
 	replayed := replaySegments(scans)
 	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
+	if recovered.OmitsCommands = filter.isLimitExceeded(); recovered.OmitsCommands && recovered.IsDamaged {
+		// The repair writes all intact entries again, as one batch.
+		options.MaxRecoveredBytes = 0
+		return Open(fileSystem, directory, options, snapshotPosition)
+	}
 	l.sequence.Store(replayed.getLastSequence())
 
 	if replayed.lastBatch == nil || recovered.IsDamaged {
@@ -282,7 +290,7 @@ func (l *Log) encodeNextBatch(b *batch, segmentNumber uint64, batchBytes int) []
 
 func (l *Log) recordDurableBatch(b *batch, batchBytes int) {
 	l.indexMutex.Lock()
-	l.index.addBatch(b, l.offset, l.current.sizeBytes)
+	l.index.addBatch(b, l.offset, l.offset+batchBytes, l.current.sizeBytes)
 	l.indexMutex.Unlock()
 	if l.offset == 0 {
 		l.recycleSegments()

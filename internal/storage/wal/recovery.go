@@ -16,6 +16,9 @@ type Recovered struct {
 	// Entries are contiguous and directly follow the snapshot.
 	// They are empty if the log conflicts with the snapshot or ends before it.
 	Entries []raft.Entry
+	// OmitsCommands reports that the log exceeds Options.MaxRecoveredBytes. Entries of type raft.EntryCommands
+	// may then lack their Data, which Log.ReadRecovered provides. It is never set together with IsDamaged.
+	OmitsCommands bool
 	// IsDamaged reports that synced data is missing. Entries then hold the intact prefix, and the
 	// log has a new disk ID. Damage to the last batch alone cannot be distinguished from a torn
 	// write and is not reported here: it lowers the sequence, which the witness detects.
@@ -39,25 +42,67 @@ type segmentScan struct {
 
 type scannedBatch struct {
 	batch
-	offset int
+	offset, endOffset int
 }
 
-func scanSegment(content []byte, number uint64) (segmentScan, error) {
-	scan := segmentScan{number: number, fileBytes: len(content)}
-	for offset := 0; offset < len(content); {
-		b, err := decodeHeader(content[offset:], number)
+// dataFilter selects the batches whose Data a scan keeps.
+type dataFilter struct {
+	// Batches that end before minIndex are not needed.
+	minIndex uint64
+	// Once neededBytes exceeds a maxBytes that is not 0, only batches with a membership are kept.
+	maxBytes, neededBytes int64
+}
+
+func (f *dataFilter) isLimitExceeded() bool { return f.maxBytes != 0 && f.neededBytes > f.maxBytes }
+
+// detachData replaces the Data of b's entries by copies, or that of all by nil.
+func (f *dataFilter) detachData(b *batch) {
+	isKept := b.firstIndex+uint64(len(b.entries)) > f.minIndex
+	if isKept {
+		for index := range b.entries {
+			f.neededBytes += int64(len(b.entries[index].Data))
+		}
+		isKept = !f.isLimitExceeded() || slices.ContainsFunc(b.entries, func(entry raft.Entry) bool {
+			return entry.Type == raft.EntryTermStart || entry.Type == raft.EntryMembership
+		})
+	}
+	for index := range b.entries {
+		if entry := &b.entries[index]; isKept {
+			entry.Data = slices.Clip(slices.Clone(entry.Data))
+		} else {
+			entry.Data = nil
+		}
+	}
+}
+
+// scanSegment verifies every batch, whether or not filter keeps its Data.
+func scanSegment(reader *segmentReader, number uint64, filter *dataFilter) (segmentScan, error) {
+	scan := segmentScan{number: number, fileBytes: reader.fileBytes}
+	for offset := 0; offset < reader.fileBytes; {
+		content, err := reader.readContent(offset, vfs.BlockBytes)
+		if err != nil {
+			return scan, err
+		}
+		b, err := decodeHeader(content, number)
 		if offset == 0 && err == nil {
 			scan.logID = new(b.getLogID())
+		}
+		isNext := err == nil && (offset == 0 || scan.isContinuedBy(&b))
+		if isNext {
+			if content, err = reader.readContent(offset, batchHeaderBytes+getPayloadBytes(content)); err != nil {
+				return scan, err
+			}
 		}
 		switch {
 		case errors.Is(err, ErrUnsupportedVersion) && offset == 0:
 			return scan, err
 		case err != nil:
 			offset += vfs.BlockBytes
-		case (offset == 0 || scan.isContinuedBy(&b)) && decodeEntries(content[offset:], &b):
-			scan.batches = append(scan.batches, scannedBatch{b, offset})
-			offset += b.getEncodedBytes()
-			scan.endOffset = offset
+		case isNext && decodeEntries(content, &b):
+			scan.endOffset = offset + b.getEncodedBytes()
+			filter.detachData(&b)
+			scan.batches = append(scan.batches, scannedBatch{b, offset, scan.endOffset})
+			offset = scan.endOffset
 		default:
 			scan.orphans = append(scan.orphans, b)
 			offset += vfs.BlockBytes
@@ -77,17 +122,16 @@ func (b *batch) isSuccessorOf(previous *batch) bool {
 
 // scanSegments reads segments from the newest back to the first one that reaches snapshotIndex,
 // and returns them in ascending order. Older segments are obsolete, so damage to them is harmless.
-func (l *Log) scanSegments(numbers []uint64, snapshotIndex uint64) ([]segmentScan, error) {
+func (l *Log) scanSegments(numbers []uint64, snapshotIndex uint64, filter *dataFilter) ([]segmentScan, error) {
 	var scans []segmentScan
-	var content []byte
+	var reader segmentReader
 	for _, number := range slices.Backward(numbers) {
 		path := l.pool.getPath(number, segmentSuffix)
-		var err error
-		if content, err = vfs.ReadFile(l.pool.fileSystem, path, content); err != nil {
+		if err := reader.openFile(l.pool.fileSystem, path); err != nil {
 			return nil, err
 		}
-		scan, err := scanSegment(content, number)
-		if err != nil {
+		scan, err := scanSegment(&reader, number, filter)
+		if err := errors.Join(err, reader.file.Close()); err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
 		scans = append(scans, scan)
@@ -130,7 +174,7 @@ func replaySegments(scans []segmentScan) replay {
 			if r.lastBatch != nil && !b.isSuccessorOf(r.lastBatch) {
 				continue
 			}
-			r.index.addBatch(b, scan.batches[index].offset, scan.fileBytes)
+			r.index.addBatch(b, scan.batches[index].offset, scan.batches[index].endOffset, scan.fileBytes)
 			r.applyBatch(b)
 			r.endOffset = scan.endOffset
 		}

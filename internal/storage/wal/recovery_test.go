@@ -1,0 +1,109 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"quorate/internal/raft"
+	"quorate/internal/testutil"
+)
+
+func countDataBytes(entries []raft.Entry) (byteCount int64) {
+	for index := range entries {
+		byteCount += int64(len(entries[index].Data))
+	}
+	return byteCount
+}
+
+// The logs have replaced entries, empty batches, and batches that cross or exceed scanWindowBytes.
+func TestReadRecoveredReturnsOmittedCommands(t *testing.T) {
+	for seed := range uint64(8) {
+		memory, random := newMemory(seed), rand.New(rand.NewPCG(seed, 1))
+		options := Options{SegmentBytes: 3 * scanWindowBytes, MaxRecoveredBytes: 100_000}
+		log, _, err := Open(memory, testDirectory, options, raft.Position{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, log.Prepare())
+		var expected []raft.Entry
+		for term := uint64(1); term <= 40; term++ {
+			entryCount, dataBytes := random.IntN(5), random.IntN(1<<random.IntN(19))
+			if term%10 == 0 {
+				entryCount, dataBytes = 4, scanWindowBytes/3
+			}
+			if entryCount > 0 {
+				expected = expected[:max(len(expected)-random.IntN(2), 0)]
+			}
+			entries := makeEntries(uint64(len(expected)+1), entryCount, term, dataBytes)
+			for index := range entries {
+				entries[index].Type = raft.EntryCommands
+			}
+			testutil.RequireNoError(t, log.Append(raft.HardState{Term: term}, entries))
+			expected = append(expected, entries...)
+		}
+		testutil.RequireNoError(t, log.Close())
+
+		snapshot := expected[random.IntN(len(expected)/2)]
+		log, recovered, err := Open(memory, testDirectory, options, raft.Position{Index: snapshot.Index, Term: snapshot.Term})
+		testutil.RequireNoError(t, err)
+		if dataBytes := countDataBytes(recovered.Entries); !recovered.OmitsCommands || dataBytes > options.MaxRecoveredBytes {
+			t.Fatalf("seed %d: OmitsCommands is %t with %d bytes, expected true and at most %d", seed, recovered.OmitsCommands, dataBytes, options.MaxRecoveredBytes)
+		}
+		var actual []raft.Entry
+		for len(actual) < len(recovered.Entries) {
+			actual = append(actual, testutil.RequireResult(log.ReadRecovered(recovered.Entries[len(actual):]))(t)...)
+		}
+		if !areEntriesEqual(actual, expected[snapshot.Index:]) {
+			t.Fatalf("seed %d: the %d entries after index %d differ from the appended ones", seed, len(actual), snapshot.Index)
+		}
+	}
+}
+
+func TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog(t *testing.T) {
+	memory, _, entries := writeLog(t)
+	options := Options{SegmentBytes: testOptions.SegmentBytes, MaxRecoveredBytes: 1}
+	selectMemberships := func(entries []raft.Entry) []raft.Entry {
+		return slices.DeleteFunc(slices.Clone(entries), func(entry raft.Entry) bool {
+			return entry.Type != raft.EntryTermStart && entry.Type != raft.EntryMembership
+		})
+	}
+	_, recovered, err := Open(memory, testDirectory, options, raft.Position{})
+	if err != nil || !recovered.OmitsCommands || !areEntriesEqual(selectMemberships(recovered.Entries), selectMemberships(entries)) {
+		t.Fatalf("Open returned %+v and %v, expected OmitsCommands and all memberships", recovered, err)
+	}
+	damageBatch(t, memory, 20, batchHeaderBytes)
+	_, recovered, err = Open(memory, testDirectory, options, raft.Position{})
+	if err != nil || recovered.OmitsCommands || !recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[:19]) {
+		t.Fatalf("Open returned %+v and %v, expected damage after 19 complete entries", recovered, err)
+	}
+}
+
+func TestOpenDoesNotCopyEntriesBeforeSnapshot(t *testing.T) {
+	const entryCount, dataBytes, maxAllocatedBytes = 200, 100_000, 2 * scanWindowBytes
+	memory := newMemory(1)
+	log, _, err := Open(memory, testDirectory, Options{}, raft.Position{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, log.Prepare())
+	for index := range uint64(entryCount) {
+		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, makeEntries(index+1, 1, 1, dataBytes)))
+	}
+	testutil.RequireNoError(t, log.Close())
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _, err = Open(memory, testDirectory, Options{}, raft.Position{Index: entryCount - 1, Term: 1})
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; err != nil || allocatedBytes > maxAllocatedBytes {
+		t.Fatalf("Open allocated %d bytes and returned %v, expected at most %d and no error", allocatedBytes, err, maxAllocatedBytes)
+	}
+}
+
+func TestReadRecoveredAcceptsBatchWithTruncatedPadding(t *testing.T) {
+	memory, _, entries := writeLog(t)
+	path, offset := getBatchLocation(len(entries))
+	testutil.RequireNoError(t, memory.DamageFile(path, func(content []byte) []byte { return content[:offset+1000] }))
+	log, recovered, err := Open(memory, testDirectory, Options{MaxRecoveredBytes: 1}, raft.Position{})
+	testutil.RequireNoError(t, err)
+	if last, err := log.ReadRecovered(recovered.Entries[len(entries)-1:]); err != nil || !areEntriesEqual(last, entries[len(entries)-1:]) {
+		t.Fatalf("ReadRecovered returned %+v and %v, expected the last entry", last, err)
+	}
+}
