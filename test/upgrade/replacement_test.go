@@ -2,7 +2,9 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +55,20 @@ func TestKnownIssueRebootAfterRollbackToFirstReleaseCostsWitness(t *testing.T) {
 	c.StartAll()
 	c.Replicas[1].Stop()
 	cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
-	upgradeReplicas(follower)
+	follower.Stop()
+	previousLogBytes := len(follower.ReadLog())
+	follower.CommandPrefix = nil
+	follower.Start()
+	cluster.WaitUntil(t, "the follower has read its witness", func() error {
+		switch log := follower.ReadLog()[previousLogBytes:]; {
+		case strings.Contains(log, "no witness matches the disk"):
+			t.Fatal("the follower has lost its witness, expected it to count toward the majority")
+		case !strings.Contains(log, "peer connected"):
+			return errors.New("no peer is connected")
+		}
+		return nil
+	})
+	follower.WaitUntilReady()
 }
 
 // The first release saves nothing that tells a completed catch-up from an interrupted one.
