@@ -15,7 +15,17 @@ drops it, and `MemberList` has no room for it. Removing every nameless learner: 
 
 **Cost.** Such an ID has 40 random bits instead of 64. A replica of an earlier release ignores the name, so a learner that it adds behaves as before. So does one that `etcdctl` adds.
 
-**Open.** The hash does not yield the name. So `member replace` with such a learner's address or ID prints a start command with that ID as the name. With the name as its argument, it keeps it.
-`TestKnownIssueReplaceByAddressLosesNameOfUnstartedLearner` shows it. Refusing the command would also affect the members that `etcdctl` has added, which have no name to pass.
-
 **Tests.** e2e: `TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts`, `TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName` and `TestInterruptedReplaceWithAnotherAddressRemovesFirstLearner`.
+
+## Replacement by address or ID
+
+**Symptom.** `member replace` with such a learner's address or ID printed a start command with that ID as the name, and the name no longer selected any member.
+
+**Cause.** The hash does not yield the name.
+
+**Fix.** The replica copies the hash into the new ID if the URL's user is the ID of a nameless member. The start command has a shell variable in place of the name, and the output says what to set it to.
+Refusing the command was rejected, because members that `etcdctl` has added have no name to pass.
+
+**Cost.** None. A replica of an earlier release does not copy the hash.
+
+**Tests.** e2e: `TestReplaceByAddressKeepsNameOfUnstartedLearner` and `TestReplaceByAddressDoesNotPrintIDAsName`.

@@ -115,7 +115,16 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 	}
 	var added *pb.Member
 	var obsoleteLearners []*pb.Member
-	seeds := []string{name + "=" + address}
+	// The cluster has only a hash of the name of a member that has not started. Its replacement inherits that hash.
+	isNameUnknown, printedName := replacedID != 0 && name == formatID(replacedID), name
+	hasName := func(member *pb.Member) bool { return isAddedForName(member, name) }
+	if isNameUnknown {
+		printedName = "${NAME:?}"
+		hasName = func(member *pb.Member) bool {
+			return member.Name == "" && peer.HaveSameName(raft.MemberID(member.ID), raft.MemberID(replacedID))
+		}
+	}
+	seeds := []string{printedName + "=" + address}
 	for _, member := range members {
 		switch memberAddress := getFirstAddress(member.PeerURLs); {
 		case memberAddress == address && (member.Name == "" || member.Name == name) && member.ID != replacedID:
@@ -126,9 +135,9 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 		case member.ID == replacedID:
 		case member.Name == name:
 			return nil, fmt.Errorf("a member is already named %q; to give it a new machine, run `quorate member replace`", name)
-		case isAddedForName(member, name) && member.IsLearner:
+		case hasName(member) && member.IsLearner:
 			obsoleteLearners = append(obsoleteLearners, member)
-		case isAddedForName(member, name):
+		case hasName(member):
 			return nil, fmt.Errorf("voter %s at %s was already added as %q: repeat the command with that address, or remove that member",
 				describeMember(member), memberAddress, name)
 		default:
@@ -152,7 +161,10 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 		fmt.Fprintf(a.progress, "added learner %s\n", formatID(added.ID))
 	}
 	fmt.Fprintf(a.progress, "start it with an empty data directory:\n  quorate serve --name %s --listen-peer %s --cluster %s ...\n",
-		name, address, strings.Join(seeds, ","))
+		printedName, address, strings.Join(seeds, ","))
+	if isNameUnknown {
+		fmt.Fprintf(a.progress, "member %s has never published its name: set NAME to the name that it was to have\n", name)
+	}
 	return added, nil
 }
 

@@ -157,14 +157,27 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 }
 
 // Until a member has started, the cluster stores only a hash of its name.
-func TestKnownIssueReplaceByAddressLosesNameOfUnstartedLearner(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestReplaceByAddressKeepsNameOfUnstartedLearner(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	old, replacement := c.AddReplica("reader"), c.AddReplica("reader")
 	requireOutput(t, old.PeerAddress, c.RunQuorate, "member", "add", "--learner", old.Name, old.PeerAddress)
 	requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.PeerAddress, replacement.PeerAddress)
 	testutil.RequireResult(c.RunQuorate("member", "remove", old.Name))(t)
+}
+
+func TestReplaceByAddressDoesNotPrintIDAsName(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	old, replacement := c.AddReplica("reader"), c.AddReplica("reader")
+	requireOutput(t, old.PeerAddress, c.RunQuorate, "member", "add", "--learner", old.Name, old.PeerAddress)
+	command := cluster.NewProcess(t, "replace", slices.Concat([]string{"member", "replace", old.PeerAddress, replacement.PeerAddress}, c.BuildClientFlags(c.Replicas[0].ClientAddress))...)
+	command.Start()
+	if command.WaitForExit(); !strings.Contains(command.ReadLog(), "--name ${NAME:?} ") {
+		t.Fatalf("the output is %q, expected a start command with a placeholder for the name", command.ReadLog())
+	}
+	replacement.Start()
+	replacement.WaitUntilReady()
 }
 
 func TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName(t *testing.T) {

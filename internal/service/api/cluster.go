@@ -120,9 +120,15 @@ func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member
 }
 
 // chooseMemberID takes the user of the peer URL, if it has one, for the name under which the member will start.
-func chooseMemberID(peerURLs []string) raft.MemberID {
+// A member's hexadecimal ID stands for the name under which that member was added, until it has published one.
+func chooseMemberID(peerURLs []string, membership raft.Membership) raft.MemberID {
 	if len(peerURLs) == 1 {
 		if parsed, err := url.Parse(peerURLs[0]); err == nil && parsed.User != nil {
+			for _, member := range membership {
+				if member.Name == "" && strconv.FormatUint(uint64(member.ID), 16) == parsed.User.Username() {
+					return peer.NewIDWithSameName(member.ID)
+				}
+			}
 			return peer.NewNamedMemberID(parsed.User.Username())
 		}
 	}
@@ -131,7 +137,7 @@ func chooseMemberID(peerURLs []string) raft.MemberID {
 
 // MemberAdd adds a member without a name. The member publishes its name when it has started.
 func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
-	member := raft.Member{ID: chooseMemberID(request.PeerURLs), IsLearner: request.IsLearner}
+	member := raft.Member{ID: chooseMemberID(request.PeerURLs, s.backend.replica.GetStatus().Membership), IsLearner: request.IsLearner}
 	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
 	if err != nil {
 		return nil, err

@@ -76,9 +76,15 @@ func hashName(name string) raft.MemberID {
 
 // NewNamedMemberID returns an ID that is not zero, for a member that will publish name when it has started.
 // The membership cannot hold name earlier: it may belong to the member to replace, and etcd's clients take a named member for started.
-func NewNamedMemberID(name string) raft.MemberID {
-	return hashName(name) | max(NewMemberID()&^nameHashMask, 1)
+func NewNamedMemberID(name string) raft.MemberID { return NewIDWithSameName(hashName(name)) }
+
+// NewIDWithSameName is NewNamedMemberID for the name, unknown to the caller, from which id was derived.
+func NewIDWithSameName(id raft.MemberID) raft.MemberID {
+	return id&nameHashMask | max(NewMemberID()&^nameHashMask, 1)
 }
 
+// HaveSameName reports whether left and right may be results of NewNamedMemberID for one name.
+func HaveSameName(left, right raft.MemberID) bool { return (left^right)&nameHashMask == 0 }
+
 // IsIDForName reports whether id may be a result of NewNamedMemberID(name). One in 16 million other IDs matches too.
-func IsIDForName(id raft.MemberID, name string) bool { return id&nameHashMask == hashName(name) }
+func IsIDForName(id raft.MemberID, name string) bool { return HaveSameName(id, hashName(name)) }
