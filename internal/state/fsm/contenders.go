@@ -2,26 +2,26 @@ package fsm
 
 import (
 	"bytes"
+	"iter"
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
 
-// collectLeasedKeys returns the current keys with a lease that isSelected accepts, in key order. The caller holds leaseMutex.
-func (m *Machine) collectLeasedKeys(isSelected func(*kv.KeyValue) bool) (selected []kv.KeyValue) {
+// collectLeasedKeys returns those keys of ids that exist, have a lease and satisfy isSelected, in key order.
+func (m *Machine) collectLeasedKeys(ids iter.Seq[mvcc.KeyID], isSelected func(*kv.KeyValue) bool) (selected []kv.KeyValue) {
 	// The current revision is always readable.
 	view, _ := m.store.OpenView(0)
 	defer view.Close()
 	var keyValue kv.KeyValue
-	for target := range m.leases.VisitLeases {
-		m.keyIDs = m.leases.AppendKeys(m.keyIDs[:0], target)
-		for _, id := range m.keyIDs {
-			if keyValue, _ = view.GetByID(id); keyValue.Lease == target.ID && isSelected(&keyValue) {
-				selected = append(selected, keyValue)
-			}
+	for id := range ids {
+		if keyValue, _ = view.GetByID(id); keyValue.Lease != 0 && isSelected(&keyValue) {
+			selected = append(selected, keyValue)
 		}
 	}
 	slices.SortFunc(selected, func(left, right kv.KeyValue) int { return bytes.Compare(left.Key, right.Key) })
@@ -33,7 +33,7 @@ func (m *Machine) findMovedContenders() []kv.KeyValue {
 	if m.GetVersion() >= Version4 {
 		return nil
 	}
-	return m.collectLeasedKeys(m.isMovedContender)
+	return m.collectLeasedKeys(maps.Keys(m.contenders.moved), m.isMovedContender)
 }
 
 // isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its oldest retained version.
@@ -74,6 +74,7 @@ func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 	transaction := m.store.Begin()
 	for _, contender := range contenders {
 		transaction.PutRetainedContender(contender)
+		m.contenders.addLeased(m.store.FindKeyID(contender.Key), &contender)
 	}
 	transaction.Commit()
 }

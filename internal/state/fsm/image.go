@@ -147,6 +147,9 @@ func (m *Machine) Restore(image kv.Image) error {
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
+	if version < Version4 {
+		return m.indexRestoredMoves()
+	}
 	return nil
 }
 
@@ -155,8 +158,12 @@ func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	keysByLease := map[int64][]restoredKey{}
+	m.contenders = newContenderIndex()
 	err := m.store.Restore(image, func(id mvcc.KeyID, keyValue kv.KeyValue) {
 		keysByLease[keyValue.Lease] = append(keysByLease[keyValue.Lease], restoredKey{id, keyValue.Key})
+		if isContender(&keyValue) {
+			m.contenders.addLeased(id, &keyValue)
+		}
 	})
 	if err != nil {
 		return err

@@ -64,8 +64,9 @@ func (m *Machine) detachKey(previous kv.KeyValue) {
 		return
 	}
 	if target := m.leases.Find(previous.Lease); target != nil {
-		previousCost := getPublishedCost(target)
-		m.leases.DetachKey(target, m.store.FindKeyID(previous.Key), previous.Key)
+		previousCost, id := getPublishedCost(target), m.store.FindKeyID(previous.Key)
+		m.leases.DetachKey(target, id, previous.Key)
+		m.contenders.removeLeased(id, target.ID)
 		m.publishLeaseCost(target, previousCost)
 	}
 }
@@ -87,6 +88,7 @@ func (m *Machine) detachHiddenKeys(target *lease.Lease) {
 		isHidden := m.store.IsKeyHidden(id)
 		if isHidden {
 			keyBytes -= int64(len(m.store.GetKey(id)))
+			m.contenders.removeLeased(id, target.ID)
 		}
 		return isHidden
 	})

@@ -85,6 +85,9 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 	}
 	cost := getLeaseKeysCost(target.GetKeyCount(), target.GetKeyBytes())
 	m.keyIDs = m.leases.GetSortedKeys(m.keyIDs, target)
+	for _, id := range m.keyIDs {
+		m.contenders.removeLeased(id, target.ID)
+	}
 	m.leases.Remove(target)
 	m.leaseCount.Add(-1)
 	transaction := m.store.Begin()

@@ -79,6 +79,7 @@ type Machine struct {
 	// exactLeases holds leases that have no key of the pending deletions up to exactLeasesSequence.
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
+	contenders          contenderIndex
 	callers             callerTable
 	costBuckets         leakyBuckets
 	quotas              quota.Table
@@ -120,7 +121,7 @@ func New() *Machine { return NewWithStore(mvcc.New()) }
 
 // NewWithStore is New with the given empty store.
 func NewWithStore(store *mvcc.Store) *Machine {
-	machine := &Machine{store: store, sessions: session.NewTable()}
+	machine := &Machine{store: store, sessions: session.NewTable(), contenders: newContenderIndex()}
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.RaiseVersion(Version1)

@@ -13,6 +13,7 @@ func (m *Machine) AttachImportedKeys() {
 	m.store.Begin().Scan([]byte{0}, []byte{0}, func(imported kv.KeyValue) bool {
 		if imported.Lease != 0 {
 			m.attachKey(imported.Lease, imported.Key)
+			m.indexLeaseChange(&kv.KeyValue{}, &imported)
 		}
 		return true
 	})

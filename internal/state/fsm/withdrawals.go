@@ -1,10 +1,11 @@
 package fsm
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
 
@@ -33,25 +34,36 @@ func (m *Machine) isPutOfRemovedMember(put *wire.PutRequest) bool {
 		len(m.MemberIDs) > 0 && !slices.ContainsFunc(m.MemberIDs, put.CreatorID.IsServedBy)
 }
 
-// findWaiters returns the contenders of version 1 with a kv.CreatorID of memberID that have a predecessor with a lease. The caller holds leaseMutex.
+// findWaiters returns the contenders of version 1 with a kv.CreatorID of memberID that have a predecessor with a lease.
 func (m *Machine) findWaiters(memberID uint64) []kv.KeyValue {
-	contenders := m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool {
-		return keyValue.Version == 1 && keyValue.CreatorID.IsServedBy(memberID)
-	})
-	if len(contenders) == 0 {
-		return nil
-	}
-	oldestRevisions := map[string]int64{}
+	contenders, oldestRevisions := m.collectLeasedKeys(slices.Values(m.listContendedQueues(memberID)), isContender), map[string]int64{}
 	for _, keyValue := range contenders {
-		oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))] = math.MaxInt64
+		prefix := string(kv.GetQueuePrefix(keyValue.Key))
+		oldestRevisions[prefix] = min(cmp.Or(oldestRevisions[prefix], keyValue.CreateRevision), keyValue.CreateRevision)
 	}
-	m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool {
-		if prefix := kv.GetQueuePrefix(keyValue.Key); keyValue.CreateRevision < oldestRevisions[string(prefix)] && keyValue.IsContender(prefix) {
-			oldestRevisions[string(prefix)] = keyValue.CreateRevision
-		}
-		return false
-	})
 	return slices.DeleteFunc(contenders, func(keyValue kv.KeyValue) bool {
-		return keyValue.CreateRevision <= oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))]
+		return keyValue.Version != 1 || !keyValue.CreatorID.IsServedBy(memberID) ||
+			keyValue.CreateRevision == oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))]
 	})
+}
+
+// listContendedQueues returns at least the leased contenders of every queue that has several, of which a call on memberID has created one.
+func (m *Machine) listContendedQueues(memberID uint64) (ids []mvcc.KeyID) {
+	queueLengths := map[uint64]int{}
+	for _, contender := range m.contenders.leased {
+		if contender.creatorID.IsServedBy(memberID) {
+			queueLengths[contender.prefixHash] = 0
+		}
+	}
+	for _, contender := range m.contenders.leased {
+		if length, isServed := queueLengths[contender.prefixHash]; isServed {
+			queueLengths[contender.prefixHash] = length + 1
+		}
+	}
+	for id, contender := range m.contenders.leased {
+		if queueLengths[contender.prefixHash] > 1 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -103,6 +103,7 @@ func (e *executor) executePut(request *wire.PutRequest) {
 		if e.machine.detachKey(previous); request.Lease != 0 {
 			e.machine.attachKey(request.Lease, request.Key)
 		}
+		e.machine.indexLeaseChange(&previous, &kv.KeyValue{Key: request.Key, Lease: request.Lease, CreatorID: request.CreatorID})
 	}
 	if request.ReturnsReceipt && e.isResponding {
 		e.appendReceipt(request, e.transaction.GetRevision())
