@@ -12,6 +12,7 @@ import (
 )
 
 func TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit(t *testing.T) {
+	t.Parallel()
 	const limitMiB, keyCount = 128, 120
 	value := make([]byte, 100_000)
 	rand.Read(value)

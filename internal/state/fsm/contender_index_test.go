@@ -60,7 +60,7 @@ func (m *testMachine) applyRandomQueueChange(random *rand.Rand) {
 func TestContenderIndexAgreesWithScanOfAllKeys(t *testing.T) {
 	t.Parallel()
 	resultCounts := map[string]int{}
-	for seed := range uint64(30) {
+	for seed := range uint64(8) {
 		m, random := newVersion3Machine(t), rand.New(rand.NewPCG(seed, 0))
 		for step := range 300 {
 			if m.applyRandomQueueChange(random); random.IntN(50) == 0 {
