@@ -118,6 +118,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
 | [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
 | [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
+| [contender-index](contender-index.md) | `upgrade finalize` and `member remove` stalled a cluster with many leased keys |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes after `0f4185e` cost |
 | [data-loss-evidence](data-loss-evidence.md) | One start erased the evidence that a disk had lost data |
@@ -219,7 +220,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
 | [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
 | [small-memory-limit](small-memory-limit.md) | A full replica with the most watches exceeded a limit of 128 MiB |
-| [restart-memory](restart-memory.md) | A start can exceed a memory limit of 128 MiB |
+| [restart-memory](restart-memory.md) | A start exceeded a memory limit of 128 MiB |
 | [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |

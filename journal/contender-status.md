@@ -40,7 +40,7 @@ and `member remove` took a holder behind one for a waiter and [deleted it](lock-
 - Refusing the move before version 4 breaks `ResumeElection` among etcd's own clients, which worked, and misses earlier moves.
 - Counting a key because the lease of its name exists: data such as `owners/<lease ID>` may refer to any lease, and a resumed leader's former lease normally ends long before the move is compacted.
 
-**Cost.** The entry reads all leased keys, and watchers see one more put of a moved key.
+**Cost.** The entry needs an [index](contender-index.md), and watchers see one more put of a moved key.
 
 **Still open.** No rule can find a move that is compacted. Take two histories that create the leases 1 and 2. One puts `n/1` with lease 1 and then with lease 2, and the other puts it with lease 2 twice.
 After a compaction both have the same keys, revisions, versions and leases, yet only the first has a contender. Any rule therefore ignores a holder or blocks a lock by data.

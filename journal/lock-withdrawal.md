@@ -27,7 +27,7 @@ That predecessor must have been a contender since its creation: it was never rew
   Both now call `applyToMachine`. `TestOfflineReplayAppliesMemberRemoval` shows it.
 - Any older contender counted as a predecessor, also one that `upgrade finalize` had [marked](contender-status.md#keys-that-moved-before-version-4), so a holder's key was deleted.
 
-**Cost.** 9 bytes in each such record, and up to 12 in its log entry. A member's removal reads all leased keys in apply.
+**Cost.** 9 bytes in each such record, and up to 12 in its log entry. A member's removal needs an [index](contender-index.md).
 
 **Tests.** `TestFreeLockWithLostOutcomeIsReleased`, `TestMemberRemovalDeletesKeysOfWaitingCalls` and `TestMemberRemovalDeletesOnlyItsUnsharedWaiters`.
 
