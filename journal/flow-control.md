@@ -102,6 +102,9 @@ Each lane now remembers its rate from before requests began to wait. For 2.5 s, 
 At 1.2 times the capacity, the model's p99 is 611 to 904 ms, because a queue that grows slowly is tolerated like that after a stall. A verdict at a tenth of a period's work and a fiftieth of growth,
 with a single timeout of 30 ms, gave 205 to 418 ms. Two milder settings gave 296 to 702 ms. A verdict after three consecutive periods of growth left 390 to 498 ms in three cases. None met 250 ms in all cases, so none was kept. `TestKnownIssueSmallExcessWaitsUntilItsDeadline` shows it.
 
+The late calls belong to hosts whose share almost equals their load, so that their queue neither grows nor shrinks. Such a host could take its backlog from those that already refuse, with a target that rises with its queue.
+Eleven settings, from 5 to 120 ms, gave 167 to 414 ms at 10,000 requests/s, but 296 to 1,104 ms at 1,500, where the refusing hosts are at their least window. Five of the six that ran all tests also refused an outage's backlog. None was kept.
+
 ### Large requests
 
 A drain leaves one large request per host in flight, so the base of `bulk` was 50 to 74 ms. With the full delay above that, small puts had a p50 of 89 and 93 ms; with a third of it, 58 to 75, at 51 to 54 MB/s either way.

@@ -54,12 +54,12 @@ A trace of each lane then showed a cause outside the window. Since [reads wait f
 On a path of 100 ms the reads measured 200 ms, and 460 to 1,220 ms while the writes registered a session. Their window fell to 4, which shortened no write. A separate read waited for the writes again after each credit, so seeds 87 and 116 failed too once [those had a window](separate-read-window.md).
 
 A read's latency now starts when it is sent, and a separate read waits once. All earlier late seeds pass, those of writes only because their schedules changed (`TestSlowWritesLeaveWindowOfReads` has those of reads).
-Of seeds 0 to 299 and the same 1,500, no read is late without a restore, and none needs the allowance for packet loss, which was removed. Three remain:
+Of seeds 0 to 299 and the same 1,500, no read is late without a restore, and none needs the allowance for packet loss, which was removed. Three remained:
 
 | Seeds | Cause |
 |---|---|
 | 4100451, 4100854 (`TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`) | A put, on a path that has just risen to 155 ms. The session ends four or five times, which costs three round trips each, and the window holds only the former rate, as above |
-| 4101212 (`TestKnownIssueCallExceedsLatencyBoundUnderRepeatedRestores`) | Four restores in 1.7 s, of which each tier must see a majority. The allowance now ends 3 s after the latest restore; it had no bound |
+| 4101212 ([fixed](#the-backoff-delayed-a-change-of-cluster)) | Four restores in 1.7 s, of which each tier must see a majority. The allowance now ends 3 s after the latest restore; it had no bound |
 
 A trace of the first two showed one more cause. The backlog counts as an overload before any drain has measured the new path, so the usual rate no longer fits, and the window falls to 4. No attempt was kept:
 
@@ -69,3 +69,16 @@ A trace of the first two showed one more cause. The backlog counts as an overloa
 | The same, and a drain need not wait for the usual rate to expire | Both fail |
 | The same as the first, with room for three latencies below 200 ms | Both pass, but an outage's backlog is refused |
 | That room only while the latency is constant | One fails, and that backlog is refused |
+| A target of 200 ms for windows below 64, until the first drain | 4100451 still fails |
+| Room for three latencies, up to a window of 128 | Both pass, but one fails again at 192. In the model of 300 hosts at three times the capacity, light clients get a p99 of 322 ms instead of 127, and 82 refusals instead of 30 |
+
+## The backoff delayed a change of cluster
+
+**Found by** seed 4101212. A read took 3.2 s across three restores.
+
+**Cause.** A proxy follows a restore without a wait only when all its endpoints have named the new cluster. Each such answer counted as a failure, and doubled a delay of up to 1.5 s before that endpoint was asked again.
+
+**Fix.** If no upstream responds and an endpoint names a cluster that differs from its previous answer, all delays start again at 50 ms. The rule for the change is the same.
+
+**Result.** In 600 seeds, no call near a restore took over 2 s, instead of those of three seeds. With real processes, a host behind two racks served 0.4 to 1.2 s after the restored cluster instead of 1.0 to 2.0 s (three restores each).
+It costs a few connections per endpoint and restore. `TestFirstAnswerOfRestoredClusterEndsBackoff` shows it, and `TestFormerlyLateSeedsMeetLatencyBound` has the seed.

@@ -37,7 +37,7 @@ type history struct {
 	// Until latencyExcuseTime, a host may have no healthy path with spare capacity.
 	latencyExcuseTime time.Duration
 	// restoreTime is that of the latest restore. lateCallAcrossRestore describes a call that exceeds
-	// maxLatency only with its time before a restore. Only a known-issue test reports that.
+	// maxLatency only with its time before a restore. Only TestFormerlyLateSeedsMeetLatencyBound reports that.
 	restoreTime           time.Duration
 	lateCallAcrossRestore string
 }

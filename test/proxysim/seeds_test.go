@@ -114,7 +114,7 @@ func TestSlowWritesLeaveWindowOfReads(t *testing.T) {
 
 func TestFormerlyLateSeedsMeetLatencyBound(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{4100411, 4100832, 4101422} {
+	for _, seed := range []uint64{4100411, 4100832, 4101212, 4101422} {
 		if lateCall := runSeed(t, seed).lateCallAcrossRestore; lateCall != "" {
 			t.Errorf("seed %d: %s, expected at most %v", seed, lateCall, maxLatency)
 		}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,5 +19,32 @@ func TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster(t *testing.T) {
 	rack.FormerClusterID = 1
 	if w.runFor(time.Minute); w.proxies[0].ClusterID != 2 {
 		t.Fatal("the host has not followed a rack that moved from its cluster")
+	}
+}
+
+// The outage before a restore raises the retryDelay of every endpoint to maxRetryDelay.
+func TestFirstAnswerOfRestoredClusterEndsBackoff(t *testing.T) {
+	w := newWorld(t, 3, 20, "")
+	for _, s := range w.servers {
+		s.status.Tier = 0
+	}
+	w.runFor(10 * time.Second)
+	for _, s := range w.servers {
+		s.status.Tier, s.status.Header.ClusterID = batchrpc.ReplicaTier, 2
+	}
+	const maxDelay = 4 * minRetryDelay
+	delays := map[*simulatedProxy]time.Duration{}
+	for range 3 * time.Second / tick {
+		w.runFor(tick)
+		for _, p := range w.proxies {
+			if p.ClusterID == 1 && slices.ContainsFunc(p.endpoints, func(e *endpointState) bool { return e.clusterID == 2 }) {
+				delays[p] += tick
+			}
+		}
+	}
+	for index, p := range w.proxies {
+		if p.ClusterID != 2 || delays[p] > maxDelay {
+			t.Errorf("proxy %d has cluster %d at %v after the first answer, expected cluster 2 within %v", index, p.ClusterID, delays[p], maxDelay)
+		}
 	}
 }

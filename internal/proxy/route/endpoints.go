@@ -34,6 +34,8 @@ type endpointState struct {
 	isZoneKnown bool
 	// isGone means that the address has been unreachable, or has led elsewhere, since it last answered for the proxy's cluster.
 	isGone bool
+	// foreignClusterID is the latest clusterID that the proxy has refused.
+	foreignClusterID uint64
 
 	retryTime, retryDelay             time.Duration
 	avoidanceEndTime, avoidancePeriod time.Duration
@@ -55,6 +57,17 @@ func (r *Router) SetEndpoints(endpoints []Endpoint) {
 func (r *Router) delayEndpoint(e *endpointState) {
 	e.retryDelay = min(max(2*e.retryDelay, minRetryDelay), maxRetryDelay)
 	e.retryTime = r.now + r.addJitter(e.retryDelay)
+}
+
+// recordForeignCluster restarts the backoff of all endpoints if e reports a new cluster during an outage, because isClusterReplaced needs their answers.
+func (r *Router) recordForeignCluster(e *endpointState) {
+	isNew := e.foreignClusterID != e.clusterID
+	if e.foreignClusterID = e.clusterID; !isNew || r.countResponsive() > 0 {
+		return
+	}
+	for _, other := range r.endpoints {
+		other.retryTime, other.retryDelay = min(other.retryTime, r.now+r.addJitter(minRetryDelay)), 0
+	}
 }
 
 // selectEndpoint returns a random eligible endpoint, in the proxy's zone if possible, or nil.

@@ -190,6 +190,7 @@ func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
 	case u.clusterID == r.ClusterID:
 		return nil
 	case r.ClusterID != 0 && !r.isClusterReplaced(status):
+		r.recordForeignCluster(u.endpointState)
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x", u.clusterID, r.ClusterID)
 	}
 	for _, former := range slices.Clone(r.upstreams) {
