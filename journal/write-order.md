@@ -37,8 +37,11 @@ For a slow HTTP/2 connection, a proxy must choose. What it knows about the clien
 So that call must wait behind W1 until the client has answered, or W1 must wait for a gap in all calls, which a busy proxy never has, or the order is lost. The first lets one distant client delay all others by its round trips, and the second fails its writes.
 A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite`. Taking the second only for calls on the same keys [failed too](ping-rounds.md).
 
+**A change on a frozen upstream** held the later ones for up to 15 s, if it was sent before the proxy had left that upstream. A read barrier, which can move, now precedes each change.
+With real processes, two role changes right after a freeze succeeded in 0.5 s. Before, they took 14 s and the first failed. It costs each change one barrier (`TestChangeAvoidsFrozenUpstream`).
+
 **Still open.** An unnumbered change whose upstream connection ends can still arrive later.
-A change that reaches a frozen upstream, in the 100 ms before the proxy leaves it, holds the later ones until the keepalive ends its connection: `TestKnownIssueChangeOnFrozenUpstreamDelaysLaterChanges`.
+A change whose upstream freezes between that barrier and the response holds the later ones until the keepalive ends its connection: `TestKnownIssueUpstreamThatFreezesDuringChangeDelaysLaterChanges`.
 The proxy cannot tell that from a delayed change, so any earlier release trades order for time. Letting a change pass while the first one's client still waits is safe, but does not help the usual caller, who repeats a change after its timeout.
 Numbers for these calls would fix both. They need a new kind of batched request and a new cluster version, and were not built.
 

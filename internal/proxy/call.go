@@ -235,7 +235,7 @@ func (c *forwardedCall) checkAttempt() error {
 		return context.DeadlineExceeded
 	case len(c.caller.Token) > maxMetadataBytes:
 		return errMetadataSize
-	case !c.method.isBatched():
+	case !c.method.isBatched() && c.method.path != wire.ProbeMethod:
 		// Status and similar calls are useful without a quorum.
 		return nil
 	}

@@ -7,6 +7,9 @@ import (
 	"quorate/internal/wire"
 )
 
+// changeProbeMethod is a read barrier that precedes each change. Unlike the change, it can leave an upstream that is frozen or cut off.
+var changeProbeMethod = &method{path: wire.ProbeMethod, isRepeatable: true, isSerial: true}
+
 // changeQueue sends the calls on users, roles and members one at a time. They have no numbers, so
 // only the response to one shows that it cannot take effect after the next. For that reason none is canceled upstream.
 type changeQueue struct {

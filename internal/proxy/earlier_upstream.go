@@ -12,6 +12,9 @@ import (
 // getRequestFor returns the request of a dedicated stream on l. Such a read must be linearizable, because nothing
 // compares its response with this proxy's writes. An upstream ensures that itself from batchrpc.Version2 on.
 func (c *forwardedCall) getRequestFor(l *link) []byte {
+	if c.method == changeProbeMethod {
+		return nil
+	}
 	if l.GetVersion() >= batchrpc.Version2 {
 		return c.request
 	}

@@ -29,6 +29,8 @@ type separateCall struct {
 	clientPath  budget.ClientPath
 	hasMemory   bool
 	attemptTime time.Duration
+	// changeMethod is the call's own method while changeProbeMethod replaces it.
+	changeMethod *method
 
 	// response is that of the latest attempt.
 	response   atomic.Pointer[upstreamResponse]
@@ -43,6 +45,8 @@ func (c *forwardedCall) sendSeparately(flushQueue *rpc.FlushQueue) {
 	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
 	if c.stream = separate; !c.isInChangeQueue {
 		c.NotifyAbandoned(separate)
+	} else if !c.method.isRepeatable {
+		separate.changeMethod, c.method = c.method, changeProbeMethod
 	}
 	c.proxy.separateCalls.requestSlot(flushQueue, separate.clientPath, c)
 }
@@ -111,6 +115,11 @@ func (c *forwardedCall) prepareStream(flushQueue *rpc.FlushQueue) (l *link, head
 
 // handleResult ends an attempt that has passed nothing on to the client.
 func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, err error) {
+	if err == nil && c.method == changeProbeMethod {
+		c.method, c.streamCount = c.changeMethod, 0
+		c.sendAttempt(flushQueue)
+		return
+	}
 	if err == nil || (c.isCanceled.Load() && flushQueue.GetPollTime()-c.attemptTime >= minSlowLatency) {
 		c.proxy.separateReads.recordResponse(c, flushQueue.GetPollTime(), len(message))
 	}
