@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -151,6 +152,32 @@ func TestFirstWritesOfDistantClientsDelayNoOther(t *testing.T) {
 			return err
 		})
 	}
+	checkLocalPutLatency(t, local, put, &writers)
+}
+
+func TestBurstOfDistantClientsDelaysNoOther(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("with the race detector, the CPU time of the burst alone can exceed the latency limit")
+	}
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--data-dir", testutil.MakeMemoryDirectory(t)}})
+	proxy, ctx := c.StartProxy(), newContext(t)
+	local, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 60_000)}
+	testutil.RequireResult(local.Put(ctx, put))(t)
+	var writers errgroup.Group
+	for range 100 {
+		socket := testutil.RequireResult(net.Dial("tcp", proxy.ClientAddress))(t)
+		distant := newGRPCConn(t, delayedReadConnection{socket, 200 * time.Millisecond}, nil)
+		writers.Go(func() error {
+			defer distant.Close()
+			_, err := pb.NewKVClient(distant).Put(ctx, put)
+			return err
+		})
+	}
+	checkLocalPutLatency(t, local, put, &writers)
+}
+
+func checkLocalPutLatency(t *testing.T, local pb.KVClient, put *pb.PutRequest, writers *errgroup.Group) {
+	ctx := newContext(t)
 	var maxLatency time.Duration
 	for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
 		startTime := time.Now()
