@@ -62,7 +62,7 @@ type confirmations struct {
 	// unmeasured holds the tasks that wait for isMeasured.
 	unmeasured []Flusher
 	isMeasured bool
-	// streamEndTime is when a stream last ended while a PING was outstanding.
+	// streamEndTime is when the last open stream ended while a PING was outstanding.
 	streamEndTime time.Duration
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
 	ackCount      uint64

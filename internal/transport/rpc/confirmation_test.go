@@ -47,10 +47,7 @@ func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
 func TestHandoverIgnoresAckOfEarlierPing(t *testing.T) {
 	t.Parallel()
 	service := newTestService()
-	service.router.HandleUnary("/test/Confirm", func(flushQueue *FlushQueue, call Call, _ []byte) {
-		ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}), false)
-		call.Reply(flushQueue, nil)
-	})
+	service.router.HandleUnary("/test/Confirm", replyDuringConfirmation)
 	server := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{})
 	peer := server.dialRaw(t)
 	peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
@@ -67,4 +64,21 @@ func TestHandoverIgnoresAckOfEarlierPing(t *testing.T) {
 		answerPing(ping)
 	}
 	testutil.WaitUntil(t, "the handover has reached the client", hasReachedClients)
+}
+
+// The writer, which has no FlushQueue, ends a response that has waited for flow control.
+func TestBlockedResponseEndsDuringConfirmation(t *testing.T) {
+	t.Parallel()
+	service := newTestService()
+	service.router.HandleUnary("/test/Confirm", replyDuringConfirmation)
+	peer := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{}).dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 1})
+	peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
+	readFrameOfType[*h2.DataFrame](peer)
+	testutil.RequireNoError(t, peer.framer.WriteWindowUpdate(1, 100))
+	peer.requireStatus(codes.OK)
+}
+
+func replyDuringConfirmation(flushQueue *FlushQueue, call Call, _ []byte) {
+	ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}), false)
+	call.Reply(flushQueue, nil)
 }
