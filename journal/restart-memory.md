@@ -10,6 +10,7 @@ A cgroup of 128 MiB killed it with 8 of 11 such disks of `0f4185e`, and at every
 | `wal.Open` read each segment into a buffer of 32 MiB | It scans through a window of 2 MiB. The rules that tell a torn write from damage are the same |
 | It copied the batches that the snapshot covers | It only verifies them |
 | It loaded the whole log after the snapshot, which a [late save](small-memory-limit.md) or a higher earlier limit makes longer than the memory plan allows | Above four times the snapshot log size, the start reads the committed entries again in parts and applies each part. Raft then starts as from a snapshot at the last one |
+| After these fixes, another tester saw 186 MiB with a damaged snapshot: for the repair, the start loaded the whole retained log, of which it could use nothing | It loads only the entries that the repair keeps |
 
 In such a cgroup, with four writers, 2 of 6 starts were killed before the fix. After it, none of 19 was, with peaks of 101 to 105 MiB, and every value and revision was intact. On its own disks a replica needs 73 to 82 MiB.
 
@@ -22,4 +23,4 @@ In such a cgroup, with four writers, 2 of 6 starts were killed before the fix. A
 **Cost.** A log above that size is read twice, and the replica answers no peer until it has applied it. The uncommitted entries, and the intact part of a damaged log, are still loaded whole.
 
 **Tests.** `TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit`, `TestOpenAppliesLogAboveMaxRecoveredBytes`, `TestOpenDoesNotCopyEntriesBeforeSnapshot`, `TestReadRecoveredReturnsOmittedCommands`,
-`TestReadRecoveredAcceptsBatchWithTruncatedPadding` and `TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog`.
+`TestReadRecoveredAcceptsBatchWithTruncatedPadding`, `TestOpenDoesNotCopyUnusableEntriesOfDamagedLog` and `TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog`.

@@ -71,6 +71,10 @@ type Log struct {
 // Open reads the log in directory, which need not exist, and returns its content after
 // snapshotPosition. It modifies nothing: call Prepare before the first Append.
 func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position) (*Log, Recovered, error) {
+	return openFilteredLog(fileSystem, directory, options, snapshotPosition, dataFilter{maxBytes: options.MaxRecoveredBytes})
+}
+
+func openFilteredLog(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position, filter dataFilter) (*Log, Recovered, error) {
 	names, err := fileSystem.ListDirectory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, Recovered{}, err
@@ -79,7 +83,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
-	filter := dataFilter{minIndex: snapshotPosition.Index + 1, maxBytes: options.MaxRecoveredBytes}
+	filter.minIndex = snapshotPosition.Index + 1
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index, &filter)
 	if err != nil {
 		return nil, Recovered{}, err
@@ -88,8 +92,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
 	if recovered.OmitsCommands = filter.isLimitExceeded(); recovered.OmitsCommands && recovered.IsDamaged {
 		// The repair writes all intact entries again, as one batch.
-		options.MaxRecoveredBytes = 0
-		return Open(fileSystem, directory, options, snapshotPosition)
+		return openFilteredLog(fileSystem, directory, options, snapshotPosition, dataFilter{endIndex: filter.minIndex + uint64(len(recovered.Entries))})
 	}
 	l.sequence.Store(replayed.getLastSequence())
 

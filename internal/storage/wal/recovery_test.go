@@ -107,3 +107,38 @@ func TestReadRecoveredAcceptsBatchWithTruncatedPadding(t *testing.T) {
 		t.Fatalf("ReadRecovered returned %+v and %v, expected the last entry", last, err)
 	}
 }
+
+func TestOpenDoesNotCopyUnusableEntriesOfDamagedLog(t *testing.T) {
+	const entryCount, dataBytes, maxAllocatedBytes = 200, 100_000, 4 * scanWindowBytes
+	// The log that starts at index 10 lacks its snapshot. The other one has a damaged batch.
+	for baseIndex, expectedCount := range map[uint64]int{10: 0, 0: 5} {
+		memory, hardState := newMemory(1), raft.HardState{Term: 1}
+		options := Options{MaxRecoveredBytes: dataBytes}
+		log, _, err := Open(memory, testDirectory, options, raft.Position{Index: baseIndex})
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, log.Prepare())
+		entries := makeEntries(baseIndex+1, entryCount, 1, dataBytes)
+		for index := range entries {
+			entries[index].Type = raft.EntryCommands
+			testutil.RequireNoError(t, log.Append(hardState, entries[index:index+1]))
+			if baseIndex == 0 && index == expectedCount {
+				testutil.RequireNoError(t, memory.DamageFile(log.pool.getPath(log.current.number, segmentSuffix), func(content []byte) []byte {
+					content[log.offset-dataBytes/2] ^= 1
+					return content
+				}))
+			}
+		}
+		testutil.RequireNoError(t, log.Close())
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, recovered, err := Open(memory, testDirectory, options, raft.Position{})
+		runtime.ReadMemStats(&after)
+		if err != nil || !recovered.IsDamaged || recovered.OmitsCommands || !areEntriesEqual(recovered.Entries, entries[:expectedCount]) {
+			t.Fatalf("base index %d: Open returned %d entries, damage %q and %v, expected %d complete entries and damage",
+				baseIndex, len(recovered.Entries), recovered.Damage, err, expectedCount)
+		}
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
+			t.Errorf("base index %d: Open allocated %d bytes, expected at most %d", baseIndex, allocatedBytes, maxAllocatedBytes)
+		}
+	}
+}
