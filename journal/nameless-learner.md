@@ -25,7 +25,8 @@ drops it, and `MemberList` has no room for it. Removing every nameless learner: 
 
 **Fix.** The replica copies the hash into the new ID if the URL's user is the ID of a nameless member. The start command has a shell variable in place of the name, and the output says what to set it to.
 Refusing the command was rejected, because members that `etcdctl` has added have no name to pass.
+A tester (a model) that wrote none of the code found that `serve` refused that command if the learner was itself to replace a member, whose name then occurred twice. That member is now listed by its ID.
 
 **Cost.** None. A replica of an earlier release does not copy the hash.
 
-**Tests.** e2e: `TestReplaceByAddressKeepsNameOfUnstartedLearner` and `TestReplaceByAddressDoesNotPrintIDAsName`.
+**Tests.** e2e: `TestReplaceByAddressKeepsNameOfUnstartedLearner`, `TestReplaceByAddressDoesNotPrintIDAsName` and `TestReplaceOfUnstartedReplacementPrintsItsNameOnlyOnce`.

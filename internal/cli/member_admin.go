@@ -140,6 +140,9 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 		case hasName(member):
 			return nil, fmt.Errorf("voter %s at %s was already added as %q: repeat the command with that address, or remove that member",
 				describeMember(member), memberAddress, name)
+		case isNameUnknown && peer.IsIDForName(raft.MemberID(replacedID), member.Name):
+			// replacedID was itself added to replace this member, and seeds must not repeat a name.
+			seeds = append(seeds, formatID(member.ID)+"="+memberAddress)
 		default:
 			seeds = append(seeds, describeMember(member)+"="+memberAddress)
 		}

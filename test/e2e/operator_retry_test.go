@@ -180,6 +180,21 @@ func TestReplaceByAddressDoesNotPrintIDAsName(t *testing.T) {
 	replacement.WaitUntilReady()
 }
 
+// serve refuses a --cluster that repeats a name.
+func TestReplaceOfUnstartedReplacementPrintsItsNameOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	old := c.WaitForLeader()
+	unstarted, replacement := c.AddReplica(old.Name), c.AddReplica(old.Name)
+	testutil.RequireResult(old.NewClient().MemberAddAsLearner(t.Context(), []string{"http://" + old.Name + "@" + unstarted.PeerAddress}))(t)
+	command := cluster.NewProcess(t, "replace", slices.Concat([]string{"member", "replace", unstarted.PeerAddress, replacement.PeerAddress}, c.BuildClientFlags(old.ClientAddress))...)
+	command.Start()
+	command.WaitForExit()
+	if output := command.ReadLog(); strings.Contains(output, ","+old.Name+"=") || !strings.Contains(output, "="+old.PeerAddress) {
+		t.Fatalf("the output is %q, expected the seed %s under another name than %s", output, old.PeerAddress, old.Name)
+	}
+}
+
 func TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
