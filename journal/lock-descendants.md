@@ -9,6 +9,9 @@
 | A job under `timeout` survived SIGKILL to both processes | The pipe whose closing makes the kernel kill a group existed only for the command's group | The guard looks for new groups every 0.2 s, and gives each a pipe |
 | After SIGKILL to the guard alone, `lock` released the lock beside a process group that was under 0.2 s old | One scan of `/proc` without a descendant counted as their end, but a scan misses a process whose parent is reaped meanwhile | `lock` then reaps only between scans, so a scan finds at least a zombie while any descendant exists |
 | `exec quorate lock` killed a background process of the script | `lock` killed all its children after every end of the guard | It does so only if the guard has not reported the end of all descendants, and spares older processes |
+| After the reuse of a process ID, an unrelated process was killed, or a descendant was missed | A scan took the previous one's record by the ID alone | It also compares the inode of the process's directory in `/proc`, and sets the owner of each pipe again |
+| With 1,024 descriptors, 90 of 600 process groups ran beside the next holder | The groups' pipes left no descriptor for a scan | They leave 64 |
+| Under `hidepid=2`, a daemon that is not dumpable ran beside the next holder | `/proc` did not list it | A scan also reads the subreaper's list of children, which the daemon joins when its ancestors have ended |
 
 ## A process that cannot be killed
 
@@ -30,5 +33,7 @@ Only the kernel could prevent that, and each of its means was rejected by reason
 | `PTRACE_O_EXITKILL` | It disables set-user-ID programs and debuggers |
 | A seccomp listener that delays `setsid` and `setpgid` until the group has a pipe | It needs privileges or disables set-user-ID programs, and a nested `lock` cannot have a second listener |
 
-**Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandFindsRespawningDescendantOfKilledGuard`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
+A group also has no pipe if it exceeds the guard's descriptors, or if `/proc` hides all its processes and their parent runs. That matters only if both processes are killed.
+
+**Tests.** `TestLockCommandSparesProcessWithReusedID`, `TestGuardKillsMoreGroupsThanItHasDescriptors`, `TestLockCommandKillsDescendantThatProcHides`, `TestLockCommandKillsRespawningDescendant`, `TestLockCommandFindsRespawningDescendantOfKilledGuard`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
 `TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard` show what remains.

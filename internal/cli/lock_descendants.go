@@ -3,17 +3,15 @@ package cli
 import (
 	"errors"
 	"maps"
+	"slices"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"quorate/internal/platform/clock"
 )
 
-// maxScanAge is the time within which the kernel is assumed to reuse no process ID.
-const maxScanAge = time.Second
+// reservedDescriptorCount is how many descriptors the pipes of groupBindings leave for scans and for the connections of lockRetainer.
+const reservedDescriptorCount = 64
 
 // descendantSet follows the descendants of a subreaper, and the process groups that hold no other process.
 // Its methods ignore errors, because processes exit while they run.
@@ -21,9 +19,10 @@ type descendantSet struct {
 	rootID int
 	// minStartTime, in clock ticks, excludes the children that a shell started before its exec, as for `> >(gzip)`.
 	minStartTime uint64
+	// earlierChildIDs excludes such children if /proc hides their start time.
+	earlierChildIDs []int
 	// processes holds the result of the latest scan, so that the next one reads only new processes.
 	processes map[int]processRecord
-	scanTime  time.Duration
 	// groupIDs outlast their known members: a scan can miss every process of a chain in which each starts the next and exits.
 	groupIDs map[int]struct{}
 }
@@ -31,6 +30,8 @@ type descendantSet struct {
 type processRecord struct {
 	isDescendant bool
 	groupID      int
+	// inode is that of processEntry, or 0 for a process that /proc has not listed.
+	inode uint64
 }
 
 func newDescendantSet(rootID int, minStartTime uint64) *descendantSet {
@@ -38,19 +39,19 @@ func newDescendantSet(rootID int, minStartTime uint64) *descendantSet {
 }
 
 func (d *descendantSet) scanProcesses() {
-	if clock.ReadBootTime() > d.scanTime+maxScanAge {
-		d.processes = nil
-	}
-	d.scanTime = clock.ReadBootTime()
-	listed, _ := procfs.AllProcs()
-	records, newStats := map[int]processRecord{}, map[int]procfs.ProcStat{}
+	records, newStats, newInodes := map[int]processRecord{}, map[int]procfs.ProcStat{}, map[int]uint64{}
 	// The newest processes come first, because they are the likeliest to exit.
-	for index := range listed {
-		process := listed[len(listed)-1-index]
-		if record, isKnown := d.processes[process.PID]; isKnown {
-			records[process.PID] = record
-		} else if stat, err := process.Stat(); err == nil {
-			newStats[process.PID] = stat
+	for _, entry := range slices.Backward(listProcesses()) {
+		if record, isKnown := d.processes[entry.processID]; isKnown && record.inode == entry.inode {
+			records[entry.processID] = record
+		} else if stat, err := readProcessStat(entry.processID); err == nil {
+			newStats[entry.processID], newInodes[entry.processID] = stat, entry.inode
+		}
+	}
+	// The mount option hidepid hides a process that is not dumpable. It becomes a child of the root when its ancestors have ended.
+	for _, childID := range listChildren(d.rootID) {
+		if _, isKnown := records[childID]; !isKnown && newInodes[childID] == 0 && !slices.Contains(d.earlierChildIDs, childID) {
+			records[childID] = processRecord{isDescendant: true}
 		}
 	}
 	// A process whose parent has just exited stays without a record until the next scan.
@@ -59,7 +60,7 @@ func (d *descendantSet) scanProcesses() {
 		for processID, stat := range newStats {
 			if parent, isKnown := records[stat.PPID]; isKnown || stat.PPID == 0 || stat.PPID == d.rootID {
 				isDescendant := (parent.isDescendant || stat.PPID == d.rootID) && stat.Starttime >= d.minStartTime
-				records[processID] = processRecord{isDescendant: isDescendant, groupID: stat.PGRP}
+				records[processID] = processRecord{isDescendant: isDescendant, groupID: stat.PGRP, inode: newInodes[processID]}
 				delete(newStats, processID)
 			}
 		}
@@ -129,14 +130,19 @@ func (d *descendantSet) isSignalDenied() bool {
 type groupBindings map[int][2]int
 
 func (b groupBindings) bindGroup(groupID int) error {
-	if _, isBound := b[groupID]; isBound {
-		return nil
+	pipeEnds, isBound := b[groupID]
+	if !isBound {
+		var limit unix.Rlimit
+		if err := errors.Join(unix.Getrlimit(unix.RLIMIT_NOFILE, &limit), unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC)); err != nil {
+			return err
+		}
+		// The kernel assigns the lowest free descriptors.
+		if len(b) > 0 && uint64(pipeEnds[1])+reservedDescriptorCount >= limit.Cur {
+			return errors.Join(unix.EMFILE, unix.Close(pipeEnds[0]), unix.Close(pipeEnds[1]))
+		}
+		b[groupID] = pipeEnds
 	}
-	var pipeEnds [2]int
-	if err := unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC); err != nil {
-		return err
-	}
-	b[groupID] = pipeEnds
+	// The owner of an existing pipe can be an earlier group with the same ID.
 	for _, pipeEnd := range pipeEnds {
 		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
 			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"quorate/client"
 	"quorate/internal/platform/clock"
 )
@@ -33,7 +31,9 @@ type supervisor struct {
 	schedule guardSchedule
 	retainer lockRetainer
 
-	guardID int
+	// earlierChildIDs are the children that precede the guard.
+	earlierChildIDs []int
+	guardID         int
 	// guardStartTime is in clock ticks.
 	guardStartTime           uint64
 	schedulePipe, reportPipe *os.File
@@ -46,7 +46,7 @@ type supervisor struct {
 
 // startSupervisor starts commandLine as the child of a guard process.
 func startSupervisor(holder *client.Lock, config client.Config, environment, commandLine []string) (*supervisor, error) {
-	s := &supervisor{holder: holder, job: openJobControl()}
+	s := &supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid())}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
 	s.retainer.lockDescription = lockDescription{
 		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
@@ -83,11 +83,7 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 	if err := json.NewEncoder(schedulePipe).Encode(s.retainer.lockDescription); err != nil { //nolint:staticcheck // Config.TLS is nil.
 		return nil, err
 	}
-	process, err := procfs.NewProc(s.guardID)
-	if err != nil {
-		return nil, err
-	}
-	stat, err := process.Stat()
+	stat, err := readProcessStat(s.guardID)
 	s.guardStartTime = stat.Starttime
 	return s, err
 }
@@ -122,6 +118,7 @@ func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError
 			// The processes that a killed guard has left are now children of this one.
 			exitCode, hasGuardEnded, statuses = getExitCode(status), true, nil
 			descendants.rootID, descendants.minStartTime, descendants.processes = os.Getpid(), s.guardStartTime, nil
+			descendants.earlierChildIDs = s.earlierChildIDs
 		}
 		if hasGuardEnded {
 			// No child is reaped during a scan, which therefore finds at least a zombie while any descendant exists.

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// processEntry is a directory of /proc. A later process with the same processID gets another inode.
+type processEntry struct {
+	processID int
+	inode     uint64
+}
+
+// listProcesses reads /proc itself, because os.ReadDir discards the inodes.
+func listProcesses() (entries []processEntry) {
+	// The offsets in a linux_dirent64, which starts with the inode.
+	const lengthOffset, nameOffset = 16, 19
+	descriptor, err := unix.Open("/proc", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	for buffer := make([]byte, 32<<10); ; {
+		byteCount, err := unix.Getdents(descriptor, buffer)
+		if err != nil || byteCount == 0 {
+			return entries
+		}
+		for unread := buffer[:byteCount]; len(unread) > 0; unread = unread[binary.NativeEndian.Uint16(unread[lengthOffset:]):] {
+			if processID, err := strconv.Atoi(unix.ByteSliceToString(unread[nameOffset:])); err == nil {
+				entries = append(entries, processEntry{processID: processID, inode: binary.NativeEndian.Uint64(unread)})
+			}
+		}
+	}
+}
+
+func readProcessStat(processID int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// listChildren includes the children that /proc hides. It finds none on a kernel without CONFIG_PROC_CHILDREN.
+func listChildren(parentID int) (childIDs []int) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parentID))
+	for _, path := range paths {
+		// The thread may have ended.
+		content, _ := os.ReadFile(path)
+		for field := range strings.FieldsSeq(string(content)) {
+			if childID, err := strconv.Atoi(field); err == nil && childID > 0 {
+				childIDs = append(childIDs, childID)
+			}
+		}
+	}
+	return childIDs
+}

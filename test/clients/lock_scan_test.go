@@ -1,0 +1,70 @@
+package clients
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// startPrefixedLock starts `lock` as the last arguments of prefix, with script as its command.
+func startPrefixedLock(t *testing.T, script string, prefix ...string) *cluster.Process {
+	if prefix[0] == "unshare" && os.Geteuid() != 0 {
+		t.Skip("a namespace needs root")
+	}
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	holder := cluster.NewProcess(t, "lock", "lock", "job", "--ttl", "10m", "--timeout", "1m", "--endpoints", c.GetEndpoints()[0], "--", "sh", "-c", script)
+	holder.CommandPrefix = prefix
+	holder.Start()
+	return holder
+}
+
+func TestLockCommandSparesProcessWithReusedID(t *testing.T) {
+	t.Parallel()
+	// Both processes get the ID 5001, unless a new thread takes it.
+	const command = `echo 5000 >/proc/sys/kernel/ns_last_pid; sleep 1; echo >ended; sleep 1`
+	const launcher = `cd "$0"; mkfifo ended; "$@" & holder=$!
+		read line <ended; echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 90 &
+		wait $holder; kill $!; wait $!; echo "exit code $?"`
+	holder := startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", launcher, t.TempDir())
+	if holder.WaitForExit(); !strings.Contains(holder.ReadLog(), "exit code 143") {
+		t.Fatalf("the output is %q, expected that the unrelated process lasts until its SIGTERM", holder.ReadLog())
+	}
+}
+
+func TestGuardKillsMoreGroupsThanItHasDescriptors(t *testing.T) {
+	t.Parallel()
+	// Pipes can exhaust only an even number of free descriptors.
+	for _, limit := range []string{"100", "101"} {
+		holder := startPrefixedLock(t, `for index in $(seq 60); do setsid sleep 90 & echo $!; done; sleep 1; setsid sleep 90 & echo $! started; wait`,
+			"prlimit", "--nofile="+limit)
+		workerIDs := waitForProcessIDs(t, holder)
+		time.Sleep(100 * time.Millisecond)
+		holder.SendSignal(syscall.SIGKILL)
+		for _, workerID := range workerIDs {
+			testutil.WaitUntil(t, "the worker has ended", func() bool { return !isProcessAlive(workerID) })
+		}
+	}
+}
+
+func TestLockCommandKillsDescendantThatProcHides(t *testing.T) {
+	t.Parallel()
+	// With another group ID, a process is hidden as one that is not dumpable is, and accepts signals.
+	const command = `setsid setpriv --regid 65534 --keep-groups sh -c 'echo $0 $$ started; exec sleep 90' $PPID & wait`
+	const launcher = `mount -t proc -o hidepid=2 proc /proc &&
+		exec setpriv --reuid 65533 --regid 65533 --clear-groups --inh-caps $0 --ambient-caps $0 --pdeathsig keep "$@"`
+	for _, isGuardKilled := range []bool{false, true} {
+		holder := startPrefixedLock(t, command, "unshare", "--mount", "sh", "-c", launcher, "+setgid,+dac_override")
+		processIDs := waitForProcessIDs(t, holder)
+		if isGuardKilled {
+			testutil.RequireNoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))
+		} else {
+			holder.SendSignal(syscall.SIGKILL)
+		}
+		testutil.WaitUntil(t, "the worker has ended", func() bool { return !isProcessAlive(processIDs[1]) })
+	}
+}
