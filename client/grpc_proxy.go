@@ -7,36 +7,30 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// detectGRPCProxy renews lease 0, which never exists. etcd answers with TTL 0, and its grpc-proxy with TTL -1.
-func (l *link) detectGRPCProxy(ctx context.Context) (bool, error) {
-	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
-		return false, err
+// probeLeaseID never exists, and is the first that each stream renews. Quorate and etcd answer in order and
+// with TTL 0, and etcd's grpc-proxy with TTL -1. A load balancer can give each stream another server.
+const probeLeaseID = 0
+
+// grpc-proxy answers a renewal after up to a third of the TTL plus 0.5 s, and the remaining TTL is rounded down to seconds.
+// Up to maxPolledTTL, that sum exceeds stopFraction, so the remaining TTL is also read at every ttlPollFraction.
+const (
+	maxPolledTTL    = 3 * time.Second
+	ttlPollFraction = 0.05
+)
+
+func (s *Session) pollRemainingTTL(ctx context.Context, l *link) {
+	for isWaiting := true; isWaiting; isWaiting = sleepUnlessDone(ctx, s.scaleTTL(ttlPollFraction)) {
+		// The pending renewal reports a failure of l.
+		_ = s.readRemainingTTL(ctx, l)
 	}
-	return detectOnce(ctx, l.cluster.detectionSlot, &l.isGRPCProxy, func() (bool, error) {
-		renewals := l.openSubscription(ctx, streamKey{method: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName})
-		defer renewals.cancel()
-		renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{})
-		response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](renewals)
-		return response.GetTTL() < 0, err
-	})
 }
 
-// recordRenewal handles the acknowledgment of a renewal that was sent at sendTime. That of grpc-proxy
-// can be the delayed response of an earlier renewal, so only the remaining TTL, which it does not cache, bounds the expiry.
-func (s *Session) recordRenewal(ctx context.Context, l *link, sendTime time.Duration) error {
-	isGRPCProxy, err := l.detectGRPCProxy(ctx)
-	if err != nil {
-		return err
+// readRemainingTTL advances the deadline by a call that grpc-proxy forwards. Its response to a renewal can be the delayed one of an earlier renewal.
+func (s *Session) readRemainingTTL(ctx context.Context, l *link) error {
+	sendTime := readClock()
+	response, err := etcdserverpb.NewLeaseClient(l).LeaseTimeToLive(ctx, &etcdserverpb.LeaseTimeToLiveRequest{ID: s.leaseID})
+	if err == nil {
+		s.recordRenewal(sendTime - max(s.ttl-time.Duration(response.TTL)*time.Second, 0))
 	}
-	if isGRPCProxy {
-		sendTime = readClock()
-		response, err := etcdserverpb.NewLeaseClient(l).LeaseTimeToLive(ctx, &etcdserverpb.LeaseTimeToLiveRequest{ID: s.leaseID})
-		if err != nil {
-			return err
-		}
-		sendTime -= max(s.ttl-time.Duration(response.TTL)*time.Second, 0)
-	}
-	s.checkDeadline()
-	s.renewalSendTime.Store(max(s.renewalSendTime.Load(), int64(sendTime)))
-	return nil
+	return err
 }

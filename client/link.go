@@ -48,8 +48,6 @@ type link struct {
 	// restartedCallCount counts the calls that the client has already canceled once by leaving a link. On a narrow network, probes
 	// wait behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
 	restartedCallCount atomic.Int64
-	// isGRPCProxy is nil until detectGRPCProxy has probed the server.
-	isGRPCProxy atomic.Pointer[bool]
 
 	streamMutex   sync.Mutex
 	sharedStreams map[streamKey]*sharedStream

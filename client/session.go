@@ -58,10 +58,6 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 	s := &Session{client: c, finished: make(chan struct{})}
 	// The lease of an unanswered attempt has no keys, and expires.
 	err := c.connection.sendRequest(ctx, true, func(ctx context.Context, l *link) error {
-		// Renewals need the result, and must not wait for a new call in an overload.
-		if _, err := l.detectQuorate(ctx); err != nil {
-			return err
-		}
 		s.cluster = l.cluster
 		s.renewalSendTime.Store(int64(readClock()))
 		response, err := etcdserverpb.NewLeaseClient(l).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
@@ -191,6 +187,11 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
 		previous.cancel()
 	}
+	if s.ttl <= maxPolledTTL && s.renewals.stream.isGRPCProxy.Load() {
+		pollCtx, stopPolling := context.WithCancel(ctx)
+		defer stopPolling()
+		go s.pollRemainingTTL(pollCtx, l)
+	}
 	sendTime := readClock()
 	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
 	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
@@ -199,10 +200,21 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	case err != nil:
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
+	case s.renewals.stream.executesRenewals.Load():
+		s.recordRenewal(sendTime)
 	default:
-		return s.recordRenewal(ctx, l, sendTime)
+		return s.readRemainingTTL(ctx, l)
 	}
 	return err
+}
+
+func (s *Session) recordRenewal(sendTime time.Duration) {
+	s.checkDeadline()
+	for {
+		if previous := s.renewalSendTime.Load(); s.renewalSendTime.CompareAndSwap(previous, max(previous, int64(sendTime))) {
+			return
+		}
+	}
 }
 
 func (s *Session) sendRevocation(ctx context.Context, l *link) error {

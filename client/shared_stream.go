@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -37,6 +38,8 @@ type sharedStream struct {
 	subscriptionCount int
 	// creationResponses passes the answers of creations to sendRequests, for as long as that waits for them.
 	creationResponses chan *etcdserverpb.WatchResponse
+	// The response for probeLeaseID sets one of executesRenewals and isGRPCProxy.
+	executesRenewals, isGRPCProxy atomic.Bool
 
 	mutex sync.Mutex
 	// receivers is indexed by lease ID or watch ID.
@@ -122,6 +125,10 @@ func (s *sharedStream) runCall(l *link, method string) error {
 	if err != nil {
 		return err
 	}
+	if method == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+		// RecvMsg reports the cause of a failed SendMsg.
+		_ = call.SendMsg(&etcdserverpb.LeaseKeepAliveRequest{ID: probeLeaseID})
+	}
 	go s.sendRequests(call)
 	for {
 		var response any = &etcdserverpb.LeaseKeepAliveResponse{}
@@ -187,6 +194,10 @@ func (s *sharedStream) findReceiver(message any) (receiver *subscription) {
 	defer s.mutex.Unlock()
 	switch response := message.(type) {
 	case *etcdserverpb.LeaseKeepAliveResponse:
+		if response.ID == probeLeaseID {
+			s.executesRenewals.Store(response.TTL == 0)
+			s.isGRPCProxy.Store(response.TTL != 0)
+		}
 		receiver = s.receivers[response.ID]
 		delete(s.receivers, response.ID)
 	case *etcdserverpb.WatchResponse:

@@ -15,10 +15,18 @@ A renewal of lease 0 identifies grpc-proxy: it answers with TTL -1, and etcd wit
 
 **Result.** With one or two delayed responses, the command ends 4 s before the next holder starts. Healthy locks of both packages held for 30 s at TTLs of 4, 5, 6, 9 and 10 s.
 
-**Cost.** Before its first grant, a client makes [one call that tells Quorate from etcd](etcd-restore.md#a-revision-that-has-caught-up). On etcd, one renewal for each connection. Behind grpc-proxy, one call for each renewal, which Python makes sequentially.
+## Three further faults
 
-**Limits.** The remaining TTL is rounded down to seconds, so healthy locks behind grpc-proxy need a TTL of at least 4 s. A client that has identified its cluster as Quorate does not look for grpc-proxy among its other endpoints.
-A probe for each connection would close that, but adds a call to the first renewal after every failover. It has not been tried.
-`TestKnownIssueShortSessionEndsBehindGRPCProxy` and `TestKnownIssueSessionTrustsGRPCProxyAfterFailoverFromQuorate` show the two limits.
+The last was found by another tester (a model) that wrote none of the code.
 
-**Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `test_session_through_grpc_proxy_counts_only_executed_renewals`.
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a failover from Quorate to grpc-proxy, a lock could outlive its lease | A client that had identified its cluster as Quorate never looked for grpc-proxy | Each stream renews lease 0 first, without waiting. A response counts by itself only after that stream has answered with TTL 0 |
+| Healthy locks with a TTL of 2 or 3 s ended | The remaining TTL is rounded down to seconds, so it lasted less than grpc-proxy's period | While such a renewal is unanswered, the remaining TTL is read every 5% of the TTL |
+| Python lost 283 to 500 of 500 healthy locks at a round trip of 10 ms | It read the remaining TTLs sequentially | The calls are concurrent |
+
+**Cost.** One renewal for each stream, also on Quorate. Behind grpc-proxy, one call for each renewal, and up to 10 a second for a lease with a TTL below 4 s.
+By calculation, a TTL of 2 or 4 s tolerates a delay of only 0.3 s there.
+
+**Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `TestSessionDetectsGRPCProxyAfterFailoverFromQuorate`, `TestShortSessionsLastBehindGRPCProxy`, `TestSessionDoesNotRepeatUnansweredRenewal`,
+`test_session_through_grpc_proxy_counts_only_executed_renewals`, `test_session_detects_grpc_proxy_beside_quorate`, `test_short_and_many_sessions_last_behind_grpc_proxy`.

@@ -3,6 +3,7 @@
 import contextlib
 import queue
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -95,3 +96,56 @@ def test_session_through_grpc_proxy_counts_only_executed_renewals(deployment: De
     healthy, stale = open_session(deployment.address), open_session(relay_address)
     assert stale.wait_until_ended(0.9 * ttl)
     assert not healthy.wait_until_ended(1)
+
+
+def start_grpc_proxy(deployment: Deployment, upstream: str) -> str:
+    address = find_free_address()
+    deployment.start_program(f"etcd grpc-proxy start --endpoints {upstream} --listen-addr {address}")
+    return address
+
+
+def start_relay(deployment: Deployment, relay: grpc.GenericRpcHandler) -> str:
+    server = grpc.server(ThreadPoolExecutor(128), [relay])
+    server.add_insecure_port(address := find_free_address())
+    server.start()
+    deployment.callback(lambda: server.stop(None).wait())
+    return address
+
+
+class RoutingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
+    """Forwards renewals to renewal_upstream and other calls to upstream, as a load balancer can. It delays LeaseTimeToLive by 0.3 s."""
+
+    def __init__(self, upstream: grpc.Channel, renewal_upstream: grpc.Channel) -> None:
+        self.upstream, self.renewal_upstream = upstream, renewal_upstream
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        def relay_call(requests: Iterator[bytes], _: grpc.ServicerContext) -> Iterator[bytes]:
+            if details.method.endswith("/LeaseTimeToLive"):
+                time.sleep(0.3)
+            channel = self.renewal_upstream if details.method.endswith("/LeaseKeepAlive") else self.upstream
+            yield from channel.stream_stream(details.method)(requests, wait_for_ready=True)
+
+        return grpc.stream_stream_rpc_method_handler(relay_call)
+
+
+def test_session_detects_grpc_proxy_beside_quorate(deployment: Deployment) -> None:
+    deployment.start_replica()
+    ttl, channel = 6, deployment.enter_context(grpc.insecure_channel(deployment.address))
+    # A reported TTL of 3 s makes grpc-proxy answer every 1.5 s at most.
+    proxy_address = start_grpc_proxy(deployment, start_relay(deployment, StaleRenewalRelay(channel, 3)))
+    proxy_channel = deployment.enter_context(grpc.insecure_channel(proxy_address))
+    with quorate.Client(start_relay(deployment, RoutingRelay(channel, proxy_channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
+        assert client.open_session().wait_until_ended(0.9 * ttl)
+
+
+def test_short_and_many_sessions_last_behind_grpc_proxy(deployment: Deployment) -> None:
+    deployment.start_replica()
+    address = start_grpc_proxy(deployment, deployment.address)
+    channel = deployment.enter_context(grpc.insecure_channel(address))
+    distant_address = start_relay(deployment, RoutingRelay(channel, channel))
+    sessions = []
+    for endpoint, ttl, session_count in ((distant_address, 10, 40), (address, 9, 1), (address, 5, 1), (address, 3, 1)):
+        client = deployment.enter_context(quorate.Client(endpoint, ttl=ttl, request_timeout=TIMEOUT))
+        sessions += [(ttl, client.open_session()) for _ in range(session_count)]
+    time.sleep(9)
+    assert not {ttl for ttl, session in sessions if not session.is_valid()}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,8 +118,7 @@ func TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals(t *testing.T) {
 	requireErrorIs(t, stale.Context().Err(), context.Canceled)
 }
 
-func TestKnownIssueSessionTrustsGRPCProxyAfterFailoverFromQuorate(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestSessionDetectsGRPCProxyAfterFailoverFromQuorate(t *testing.T) {
 	t.Parallel()
 	const ttlSeconds = 15
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
@@ -132,11 +132,45 @@ func TestKnownIssueSessionTrustsGRPCProxyAfterFailoverFromQuorate(t *testing.T) 
 	requireErrorIs(t, session.Context().Err(), context.Canceled)
 }
 
-func TestKnownIssueShortSessionEndsBehindGRPCProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
+// It is not parallel, because a TTL of 2 s tolerates a delay of only 0.3 s behind grpc-proxy.
+func TestShortSessionsLastBehindGRPCProxy(t *testing.T) {
+	endpoints := []string{startGRPCProxy(t, cluster.StartEtcd(t))}
+	var sessions []*client.Session
+	for _, ttlSeconds := range []int{2, 3, 5, 9, 10} {
+		store := openLibrary(t, client.Config{Endpoints: endpoints, TTL: time.Duration(ttlSeconds) * time.Second})
+		sessions = append(sessions, testutil.RequireResult(store.NewSession(t.Context()))(t))
+	}
+	time.Sleep(5 * sessions[0].GetTTL())
+	for _, session := range sessions {
+		if session.Context().Err() != nil {
+			t.Errorf("the session with TTL %v has ended: %v", session.GetTTL(), context.Cause(session.Context()))
+		}
+	}
+}
+
+// The response to a repeated renewal could not be matched with its send time.
+func TestSessionDoesNotRepeatUnansweredRenewal(t *testing.T) {
 	t.Parallel()
-	store := openLibrary(t, client.Config{Endpoints: []string{startGRPCProxy(t, cluster.StartEtcd(t))}, TTL: 2 * time.Second})
+	upstream := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	var renewalCount atomic.Int64
+	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+			if info.FullMethod != etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+				return handleCall(service, stream)
+			}
+			for request := new(etcdserverpb.LeaseKeepAliveRequest); stream.RecvMsg(request) == nil; {
+				if request.ID != 0 {
+					renewalCount.Add(1)
+				}
+			}
+			return nil
+		})
+	})
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 12 * time.Second})
 	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
-	time.Sleep(5 * session.GetTTL())
-	testutil.RequireNoError(t, session.Context().Err())
+	time.Sleep(session.GetTTL() * 3 / 4)
+	requireErrorIs(t, session.Context().Err(), context.Canceled)
+	if count := renewalCount.Load(); count != 1 {
+		t.Fatalf("the session sent %d renewals, expected 1", count)
+	}
 }

@@ -12,7 +12,7 @@ import grpc
 from google.protobuf.message import Message
 
 from . import _etcd_pb2 as pb
-from ._context import Context
+from ._context import Context, limit_timeout
 from ._outcome import build_refusal, is_definite, is_other_cluster, is_transient
 from ._resolver import Resolver
 from .errors import RequestError
@@ -79,8 +79,8 @@ class Link:
         #: It ends when the client leaves the link.
         self.use_context = Context(client_context)
         self.is_broken = False
-        #: It is None until a renewal on etcd has needed it.
-        self.is_grpc_proxy: bool | None = None
+        #: Whether the latest stream of renewals has reached Quorate or etcd, and not etcd's grpc-proxy.
+        self.executes_renewals = False
         self.calls: set[grpc.Future] = set()
         #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network, probes wait
         #: behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
@@ -136,6 +136,23 @@ class Link:
             context, lambda: stub(method, _serialize_message, response_type.FromString).future(request, context.get_timeout(), metadata)
         ) as call:
             yield lambda delays: wait_for_response(call, delays)
+
+    def start_lease_call(
+        self, method: str, lease_id: int, metadata: Metadata, timeout: float, handle_response: Callable[[pb.LeaseResponse | None], None]
+    ) -> None:
+        """Start a unary call. handle_response gets None after an error, and must not block grpcio's thread."""
+
+        def complete_call(call: grpc.Future) -> None:
+            is_answered = call.code() is grpc.StatusCode.OK and self.cluster.accept_id(call.result().header.cluster_id)
+            handle_response(call.result() if is_answered else None)
+
+        try:
+            stub = self._channel.unary_unary(method, _serialize_message, pb.LeaseResponse.FromString)
+            stub.future(pb.LeaseRequest(lease_id=lease_id), limit_timeout(timeout), metadata).add_done_callback(complete_call)
+        except ValueError:
+            if not self.is_broken:
+                raise
+            handle_response(None)
 
     def open_stream(
         self, context: Context, method: str, requests: Iterator[Message], response_type: type[Response], metadata: Metadata

@@ -63,8 +63,6 @@ class Registry:
 
     def grant_lease(self, context: Context) -> Grant:
         def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
-            # Renewals need the result, and must not wait for a new call in an overload.
-            link.detect_quorate(context, self._connection.selector.generate_delays())
             send_time, request, delays = read_clock(), pb.GrantRequest(ttl=self._ttl), self._connection.selector.generate_delays()
             response = link.call_method(context, LEASE_SERVICE + "LeaseGrant", request, pb.LeaseResponse, metadata, delays)
             return response, send_time, link.cluster

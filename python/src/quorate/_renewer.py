@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import math
 import threading
 from collections.abc import Callable, Iterator
@@ -27,6 +28,14 @@ _STOP_FRACTION = 0.7
 _POLL_FRACTION = 0.02
 # The pause after the rejection of an isolated lease.
 _RETRY_FRACTION = 0.1
+
+# It never exists, and is the first that each stream renews. Quorate and etcd answer in order and
+# with TTL 0, and etcd's grpc-proxy with TTL -1. A load balancer can give each stream another server.
+_PROBE_LEASE_ID = 0
+# grpc-proxy answers a renewal after up to a third of the TTL plus 0.5 s, and the remaining TTL is rounded down to seconds.
+# Up to _MAX_POLLED_TTL, that sum exceeds _STOP_FRACTION, so the remaining TTL is also read after every _TTL_POLL_FRACTION.
+_MAX_POLLED_TTL = 3
+_TTL_POLL_FRACTION = 0.05
 
 
 class Lease:
@@ -55,26 +64,50 @@ class Lease:
             self.context.cancel(LeaseEndedError("the lease expired or was revoked"))
 
 
-def _detect_grpc_proxy(link: Link, metadata: Metadata) -> bool:
-    """Renew lease 0, which never exists. etcd answers with TTL 0, and its grpc-proxy with TTL -1."""
+def _read_remaining_ttl(link: Link, metadata: Metadata, lease: Lease, report_end: Callable[[], object]) -> None:
+    """Start a call that grpc-proxy forwards. Its response to a renewal can be the delayed one of an earlier renewal."""
+    send_time = read_clock()
 
-    def generate_request(context: Context) -> Iterator[pb.LeaseRequest]:
-        yield pb.LeaseRequest()
-        # grpc-proxy does not answer after a half-close.
-        while context.sleep_unless_ended(1):
-            pass
+    def handle_response(response: pb.LeaseResponse | None) -> None:
+        if response is not None and response.ttl > 0:
+            lease.record_renewal(response, send_time - max(lease.ttl - response.ttl, 0))
+        report_end()
 
-    if link.is_grpc_proxy is None:
-        with Context(link.use_context) as context:
-            response = next(link.open_stream(context, _RENEWAL_METHOD, generate_request(context), pb.LeaseResponse, metadata), None)
-        if response is None:
-            raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
-        link.is_grpc_proxy = response.ttl < 0
-    return link.is_grpc_proxy
+    link.start_lease_call(LEASE_SERVICE + "LeaseTimeToLive", lease.id, metadata, lease.ttl, handle_response)
 
 
-# The lease and the send time of each request, by lease ID.
-_Requests = dict[int, tuple[Lease, float]]
+class _RenewalStream:
+    """The state of one LeaseKeepAlive call."""
+
+    def __init__(self, link: Link, metadata: Metadata) -> None:
+        self._link, self._metadata = link, metadata
+        #: The lease and the send time of each request, by lease ID.
+        self.unanswered: dict[int, tuple[Lease, float]] = {}
+        self._probe_ttl: int | None = None
+        self._poll_time = 0.0
+        self._polled_leases: set[Lease] = set()
+
+    def record_response(self, response: pb.LeaseResponse) -> None:
+        if response.lease_id == _PROBE_LEASE_ID:
+            self._probe_ttl, self._link.executes_renewals = response.ttl, response.ttl == 0
+            return
+        if not (request := self.unanswered.get(response.lease_id)):
+            raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
+        lease, send_time = request
+        if response.ttl > 0 and self._probe_ttl != 0:
+            _read_remaining_ttl(self._link, self._metadata, lease, lambda: self.unanswered.pop(lease.id, None))
+        else:
+            lease.record_renewal(response, send_time)
+            self.unanswered.pop(lease.id, None)
+
+    def poll_remaining_ttls(self) -> None:
+        if not self._probe_ttl or read_clock() < self._poll_time:
+            return
+        for lease, _ in self.unanswered.copy().values():
+            self._poll_time = read_clock() + _TTL_POLL_FRACTION * lease.ttl
+            if lease.ttl <= _MAX_POLLED_TTL and lease not in self._polled_leases:
+                self._polled_leases.add(lease)
+                _read_remaining_ttl(self._link, self._metadata, lease, functools.partial(self._polled_leases.discard, lease))
 
 
 class Renewer:
@@ -165,7 +198,7 @@ class Renewer:
                     waiters[lease] = calls.enter_context(link.start_call(context, _RENEWAL_METHOD, request, pb.LeaseResponse, metadata))
                 for lease, wait_for_response in waiters.items():
                     try:
-                        self._record_response(link, metadata, lease, wait_for_response(delays), send_time)
+                        response = wait_for_response(delays)
                     except RequestError as error:
                         if lease.check_deadline() and (is_transient(error) or error.message in TOKEN_MESSAGES):
                             retried_error = error
@@ -173,6 +206,9 @@ class Renewer:
                         self._postpone_attempt(lease)
                         retried_error = retried_error or error
                     else:
+                        # grpc-proxy rarely answers a half-closed call. Without a probe on this link, the shared stream renews again.
+                        if link.executes_renewals:
+                            lease.record_renewal(response, send_time)
                         with self._mutex:
                             del self._isolated_leases[lease]
                     del unanswered[lease]
@@ -185,33 +221,20 @@ class Renewer:
         for lease in unanswered:
             self._postpone_attempt(lease)
 
-    def _record_response(self, link: Link, metadata: Metadata, lease: Lease, response: pb.LeaseResponse, send_time: float) -> None:
-        """A response of grpc-proxy can be the delayed one of an earlier renewal, so only the remaining TTL bounds the expiry."""
-        if response.ttl > 0 and not link.cluster.is_quorate and _detect_grpc_proxy(link, metadata):
-            request, delays = pb.LeaseRequest(lease_id=lease.id), self._connection.selector.generate_delays()
-            send_time = read_clock()
-            remaining = link.call_method(link.use_context, LEASE_SERVICE + "LeaseTimeToLive", request, pb.LeaseResponse, metadata, delays)
-            send_time -= max(lease.ttl - remaining.ttl, 0)
-        lease.record_renewal(response, send_time)
-
     def _postpone_attempt(self, lease: Lease) -> None:
         with self._mutex:
             self._isolated_leases[lease] = read_clock() + _RETRY_FRACTION * lease.ttl
 
     def _renew_on_stream(self, parent: Context, link: Link, metadata: Metadata) -> None:
         """Keep the stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all calls."""
-        unanswered: _Requests = {}
+        stream = _RenewalStream(link, metadata)
         has_response = False
         try:
             with Context(parent, link.use_context) as context:
-                requests = self._generate_requests(context, unanswered)
+                requests = self._generate_requests(context, stream)
                 for response in link.open_stream(context, _RENEWAL_METHOD, requests, pb.LeaseResponse, metadata):
-                    if response.lease_id not in unanswered:
-                        raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
-                    lease, send_time = unanswered[response.lease_id]
-                    self._record_response(link, metadata, lease, response, send_time)
-                    del unanswered[response.lease_id]
-                    has_response = True
+                    stream.record_response(response)
+                    has_response = has_response or response.lease_id != _PROBE_LEASE_ID
             raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
         except RequestError as error:
             if is_definite(error) and error.message not in TOKEN_MESSAGES:
@@ -221,13 +244,15 @@ class Renewer:
             if not has_response or not is_transient(error):
                 raise
 
-    def _generate_requests(self, context: Context, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
-        selector = self._connection.selector
+    def _generate_requests(self, context: Context, stream: _RenewalStream) -> Iterator[pb.LeaseRequest]:
+        selector, unanswered = self._connection.selector, stream.unanswered
+        yield pb.LeaseRequest(lease_id=_PROBE_LEASE_ID)
         while not context.get_cause():
             for lease in self._list_due_leases():
                 if lease.id not in unanswered:
                     unanswered[lease.id] = lease, read_clock()
                     yield pb.LeaseRequest(lease_id=lease.id)
+            stream.poll_remaining_ttls()
             delay = selector.get_request_delay()
             context.sleep_unless_ended(min(delay, self._poll_interval) if unanswered else self._poll_interval)
             if any(read_clock() - send_time >= delay for _, send_time in unanswered.copy().values()):
