@@ -20,6 +20,9 @@ In such a cgroup, with four writers, 2 of 6 starts were killed before the fix. A
 - The first two fixes alone gave 107 to 151 MiB.
 - With the second read forced at every start, the simulator found that it refused a file that ends within a batch's padding, which the scan accepts.
 
+With that path forced, simulator seed 2400 reported a missing revision. The fault was the checker's: the start had applied and compacted revisions that no process had shown it.
+It now reads them during the start, and the same run passes. `TestSeedsWithStreamedReplay` and `TestStreamedReplayAppliesAndCompactsNewRevisions` cover the path.
+
 **Cost.** A log above that size is read twice, and the replica answers no peer until it has applied it. The uncommitted entries, and the intact part of a damaged log, are still loaded whole.
 
 **Tests.** `TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit`, `TestOpenAppliesLogAboveMaxRecoveredBytes`, `TestOpenDoesNotCopyEntriesBeforeSnapshot`, `TestReadRecoveredReturnsOmittedCommands`,

@@ -25,6 +25,16 @@ var replicaMutations = []mutation{
 		randomSeeds,
 	},
 	{
+		"streamed replay keeps the snapshot's membership", "internal/replica/streamed_replay.go",
+		"*r.appliedMembership.Load()", "state.Membership",
+		selectSchedule("SeedsWithStreamedReplay"),
+	},
+	{
+		"streamed replay omits uncommitted commands", "internal/replica/streamed_replay.go",
+		"copy(remaining, entries)", "len(entries)",
+		selectSchedule("SeedsWithStreamedReplay"),
+	},
+	{
 		"follower acknowledges before its write", "internal/raft/follower.go",
 		"min(f.matchIndex, n.storage.savedIndex)", "f.matchIndex",
 		randomSeeds,

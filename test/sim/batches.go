@@ -78,6 +78,6 @@ func (n *node) stepApplyWithView() error {
 	defer view.Close()
 	compactRevision, err := store.GetCompactRevision(), n.replica.Step(replica.StageApply)
 	// The only error follows the installation of a snapshot, which observeHistory handles.
-	_ = n.cluster.checker.observeRevisions(n, view.ReadHistory, compactRevision)
+	_ = n.cluster.checker.observeRevisions(n, view.ReadHistory, compactRevision, store.GetRevision())
 	return err
 }

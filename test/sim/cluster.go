@@ -28,6 +28,8 @@ type clusterConfig struct {
 	leaderZone string
 	// Zero limits select the production defaults.
 	historyBytes, snapshotLogBytes, retainedLogBytes, maxInflightBytes int64
+	// maxRecoveredBytes, if not 0, is the size of the log above which a start uses the streamed replay.
+	maxRecoveredBytes int64
 	// maxStepDelay and maxSyncDelay bound the time from a stage's signal to its step.
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool

@@ -66,14 +66,14 @@ func (k *checker) observeHistory(n *node) {
 			reportViolation(checkerWatches, "n%d read revision %d below compaction revision %d with error %v", n.id, firstRevision, compactRevision, err)
 		}
 	}
-	if err := k.observeRevisions(n, store.ReadHistory, compactRevision); err != nil {
+	if err := k.observeRevisions(n, store.ReadHistory, compactRevision, lastRevision); err != nil {
 		reportViolation(checkerWatches, "n%d cannot read revisions %d to %d: %v", n.id, firstRevision, lastRevision, err)
 	}
 }
 
-// observeRevisions reads the revisions of n that are new and not below compactRevision.
-func (k *checker) observeRevisions(n *node, readHistory func(first, last int64, _ mvcc.RangeFilter, visit func(*mvcc.Event) bool) error, compactRevision int64) error {
-	firstRevision, lastRevision := max(n.observedRevision+1, 2, compactRevision), n.replica.GetMachine().GetStore().GetRevision()
+// observeRevisions reads the revisions of n up to lastRevision that are new and not below compactRevision.
+func (k *checker) observeRevisions(n *node, readHistory func(first, last int64, _ mvcc.RangeFilter, visit func(*mvcc.Event) bool) error, compactRevision, lastRevision int64) error {
+	firstRevision := max(n.observedRevision+1, 2, compactRevision)
 	if firstRevision > lastRevision {
 		n.observedRevision = lastRevision
 		return nil

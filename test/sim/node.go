@@ -67,6 +67,8 @@ type node struct {
 	interceptIO func(memfs.Operation) error
 	// onStop, if set, runs after the process has ended.
 	onStop func()
+	// onRead, if set, runs before each read of a file.
+	onRead func()
 
 	process
 }
@@ -118,6 +120,9 @@ func (n *node) checkIO(operation memfs.Operation) error {
 	}
 	if operation == memfs.OperationLink {
 		n.cluster.counters["hard link"]++
+	}
+	if operation == memfs.OperationRead && n.onRead != nil {
+		n.onRead()
 	}
 	if n.interceptIO == nil {
 		return nil
@@ -172,7 +177,7 @@ func (n *node) startProcess() {
 	if config.hasBatches {
 		store = mvcc.NewForSimulation()
 	}
-	opened, err := replica.Open(replica.Config{
+	opened, err := n.openReplicaWithViews(replica.Config{
 		ClusterID: 1, MemberID: n.id, InitialMembership: n.initialMembership,
 		FS: n.disk, DataDirectory: dataDirectory, Witness: interceptedWitness{&n.witness, n},
 		Transport: transport{n}, Clock: &n.clock, Random: c.deriveRandom(), Logger: logger, Store: store,
@@ -180,7 +185,7 @@ func (n *node) startProcess() {
 		Zone: fmt.Sprint(n.id % 3), LeaderZone: config.leaderZone,
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
-		WAL: wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes},
+		WAL: wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes, MaxRecoveredBytes: config.maxRecoveredBytes},
 	})
 	if err != nil || n.isDying {
 		n.handleFatalError(err)

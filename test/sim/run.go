@@ -23,6 +23,8 @@ const (
 	firstLargeValueSeed = 1_000_000_000
 	// The seeds from firstReplacementSeed up to firstLargeValueSeed set clusterConfig.hasReplacements.
 	firstReplacementSeed = 500_000_000
+	// The seeds from firstStreamedReplaySeed up to firstReplacementSeed set clusterConfig.maxRecoveredBytes.
+	firstStreamedReplaySeed = 250_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -60,6 +62,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	}
 	config.hasBatches = seed%32 == 0 && !config.hasLargeValues
 	config.hasReplacements = seed >= firstReplacementSeed && !config.hasLargeValues
+	if seed >= firstStreamedReplaySeed && seed < firstReplacementSeed {
+		config.maxRecoveredBytes = drawElement[int64](random, 1, 1, 1000)
+	}
 	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
