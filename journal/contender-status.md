@@ -60,3 +60,6 @@ A tester (a model) that wrote none of the code read that `snapshot export` drops
 **What remains.** etcd's next compaction removes that version, which is the open case above. Data that was attached to the lease of its name is imported as a contender, which it also is in etcd.
 
 **Test.** `TestExportAndImportKeepMovedContender`.
+
+Another tester (a model) that wrote none of the code got a second holder from a backup that was saved before `upgrade finalize`. The export read only the stored status, which cluster version 3 lacks.
+It now also applies the rule of a restore to the backup's history, at the cost of one read per rewritten key with a lease and a numeric name (`TestExportAndImportKeepContenderThatMovedBeforeVersion4`).

@@ -37,7 +37,7 @@ func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, path
 		if err != nil {
 			return err
 		}
-		err = errors.Join(exportKeys(ctx, database, machine.GetStore()), database.Update(func(transaction *bbolt.Tx) error {
+		err = errors.Join(exportKeys(ctx, database, machine), database.Update(func(transaction *bbolt.Tx) error {
 			writer := &bucketWriter{transaction: transaction}
 			// etcd's revision is at least that of its last compaction.
 			writer.putValue("meta", []byte("scheduledCompactRev"), encodeRevisionKey(revision, 0))
@@ -88,7 +88,8 @@ func encodeRevisionKey(revision int64, index uint64) []byte {
 }
 
 // exportKeys writes the keys in the bucket's order, which is that of their revisions, so that bbolt only appends.
-func exportKeys(ctx context.Context, database *bbolt.DB, store *mvcc.Store) error {
+func exportKeys(ctx context.Context, database *bbolt.DB, machine *fsm.Machine) error {
+	store := machine.GetStore()
 	view, err := store.OpenView(store.GetRevision())
 	if err != nil {
 		return err
@@ -101,7 +102,7 @@ func exportKeys(ctx context.Context, database *bbolt.DB, store *mvcc.Store) erro
 	var versions []keyVersion
 	view.Scan([]byte{0}, []byte{0}, func(stored mvcc.KeyValue) bool {
 		versions = append(versions, keyVersion{bytes.Clone(stored.Key), stored.ModRevision})
-		if stored.ContenderStatus == kv.ContenderRetained && stored.CreateRevision < stored.ModRevision {
+		if stored.CreateRevision < stored.ModRevision && (stored.ContenderStatus == kv.ContenderRetained || machine.IsUnmarkedContender(&stored)) {
 			versions = append(versions, keyVersion{bytes.Clone(stored.Key), stored.CreateRevision})
 		}
 		return true

@@ -67,6 +67,24 @@ func TestExportAndImportKeepMovedContender(t *testing.T) {
 	}
 }
 
+func TestExportAndImportKeepContenderThatMovedBeforeVersion4(t *testing.T) {
+	t.Parallel()
+	source := fsm.New()
+	source.RaiseVersion(fsm.Version3)
+	for _, leaseID := range []int64{1, 2} {
+		requireApplied(t, source, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
+		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock/1"), Lease: leaseID})
+		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock/3"), Lease: leaseID})
+	}
+	imported := exportAndImport(t, source)
+	for key, expected := range map[string]bool{"lock/1": true, "lock/3": false} {
+		stored, _, _ := imported.GetStore().GetLatest([]byte(key))
+		if actual := stored.IsContender([]byte("lock/")); actual != expected || stored.Lease != 2 || stored.Version != 2 {
+			t.Errorf("%s has IsContender %t, lease %d and version %d, expected %t, 2 and 2", key, actual, stored.Lease, stored.Version, expected)
+		}
+	}
+}
+
 func TestImportedSmallLeaseExpiresBeforeLargeLeases(t *testing.T) {
 	t.Parallel()
 	const largeLeaseCount, keyCount = 4, 28_000

@@ -52,6 +52,11 @@ func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 	return oldest.CreateRevision == keyValue.CreateRevision && oldest.IsContender(kv.GetQueuePrefix(keyValue.Key))
 }
 
+// IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because the cluster version is below Version4.
+func (m *Machine) IsUnmarkedContender(keyValue *kv.KeyValue) bool {
+	return m.GetVersion() < Version4 && m.isMovedContender(keyValue)
+}
+
 // shouldReportAsContender lets the reads of locks see a moved contender before Version4 marks it.
 // The response of a write must stay that of the releases, because sessions store it.
 func (e *executor) shouldReportAsContender(keyValue *kv.KeyValue) (isMoved bool) {
@@ -63,7 +68,7 @@ func (e *executor) shouldReportAsContender(keyValue *kv.KeyValue) (isMoved bool)
 		isMoved, e.stream.contenderDecisions = e.stream.contenderDecisions[0], e.stream.contenderDecisions[1:]
 		return isMoved
 	}
-	if isMoved = e.machine.GetVersion() < Version4 && e.machine.isMovedContender(keyValue); e.stream != nil {
+	if isMoved = e.machine.IsUnmarkedContender(keyValue); e.stream != nil {
 		e.stream.contenderDecisions = append(e.stream.contenderDecisions, isMoved)
 	}
 	return isMoved
