@@ -137,6 +137,34 @@ func TestProgressRequestWaitsForLaggingWatcher(t *testing.T) {
 	s.expectResponses(1)
 }
 
+func (s *fakeStream) expectProgress(responseCount int, revision int64) {
+	s.harness.t.Helper()
+	responses := s.expectResponses(responseCount)
+	if last := responses[responseCount-1]; last.WatchId != InvalidWatchID || last.Header.Revision != revision {
+		s.harness.t.Fatalf("received %v, expected a final progress response at revision %d", responses, revision)
+	}
+}
+
+func TestProgressRequestWaitsForStartRevision(t *testing.T) {
+	h := newHarness(t, Options{})
+	revision := h.putKeys(nil, "other")
+	var streams []*fakeStream
+	for _, distance := range []int64{2, 3, 1000} {
+		s := h.openWatch(&createMessage{Key: []byte("a")})
+		s.createWatch(&createMessage{Key: []byte("a"), WatchId: 7, StartRevision: revision + distance})
+		s.requestProgress()
+		s.expectResponses(1)
+		streams = append(streams, s)
+	}
+	streams[0].expectProgress(1, h.putKeys(nil, "other"))
+	streams[1].expectResponses(0)
+	streams[1].expectProgress(2, h.putKeys(nil, "a"))
+	streams[0].expectResponses(2)
+	streams[2].expectResponses(1)
+	streams[2].cancelWatch(7)
+	streams[2].expectProgress(2, revision+2)
+}
+
 func TestProgressNoticeIsSentOnlyWhileIdle(t *testing.T) {
 	h := newHarness(t, Options{})
 	s := h.openWatch(&createMessage{Key: []byte("a"), ProgressNotify: true})

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/transport/rpc"
@@ -14,6 +15,8 @@ type progressState struct {
 	waitPosition   int64
 	// deferredStreams have a request for which an earlier quantum had no cost left.
 	deferredStreams queue[*stream]
+	// minFutureRevision is 0, or a lower bound of the start revision of each stream.futureWatcher.
+	minFutureRevision int64
 
 	noticeWatcherCount int
 	// noticeTime is when the next periodic notices are due, or 0.
@@ -34,6 +37,17 @@ func (s *stream) waitForQuantum() {
 	}
 }
 
+// waitForFutureWatcher reports whether s.futureWatcher is still ahead of the shard. If so, answerProgress follows once it no longer is.
+func (s *stream) waitForFutureWatcher() bool {
+	w, owner := s.futureWatcher, s.shard
+	if w == nil || w.group == nil || w.nextRevision <= owner.position {
+		s.futureWatcher = nil
+		return false
+	}
+	owner.minFutureRevision = min(cmp.Or(owner.minFutureRevision, w.nextRevision), w.nextRevision)
+	return true
+}
+
 func (s *shard) answerWaitingStreams() {
 	if s.waitPosition != s.position {
 		for _, open := range s.waitingStreams {
@@ -42,6 +56,14 @@ func (s *shard) answerWaitingStreams() {
 		}
 		s.waitingStreams, s.waitPosition = nil, s.position
 	}
+	if s.minFutureRevision != 0 && s.minFutureRevision <= s.position {
+		s.minFutureRevision = 0
+		for _, open := range s.streams {
+			if open.futureWatcher != nil && !open.waitForFutureWatcher() {
+				open.waitForQuantum()
+			}
+		}
+	}
 	serveQueue(s, &s.deferredStreams, func(open *stream) {
 		open.isDeferred = false
 		open.answerRequests()
@@ -49,9 +71,9 @@ func (s *shard) answerWaitingStreams() {
 }
 
 // answerProgress sends one response for all watches of s, if one is needed and all of them have caught up.
-// As in etcd, there is no answer for a stream without watches or with a watch that starts in the future.
+// As in etcd, there is no answer for a stream without watches.
 func (s *stream) answerProgress() {
-	if !s.needsProgress || s.backlog != nil {
+	if !s.needsProgress || s.backlog != nil || s.waitForFutureWatcher() {
 		return
 	}
 	position := s.shard.position
@@ -59,8 +81,13 @@ func (s *stream) answerProgress() {
 	for _, w := range s.watchers {
 		// A client resumes every watch at the response's revision + 1, so none may be ahead of it.
 		if w.nextRevision > position {
-			if s.needsProgress = false; !w.hasFutureStart {
+			if w.hasFutureStart {
+				// The cluster may have reached that start revision already, if this process is behind.
+				s.futureWatcher = w
+				s.waitForFutureWatcher()
+			} else {
 				// The watch was created after the request, at a revision that the shard has not reached.
+				s.needsProgress = false
 				s.postRequest(s.shard.flushQueue, &request{kind: progressRequest}, 0, nil)
 			}
 			return

@@ -45,6 +45,8 @@ type stream struct {
 	watchers      []*watcher
 	spareWatchers []watcher
 	nextWatchID   int64
+	// futureWatcher is nil, or a watcher whose start revision delays the answer to a progress request.
+	futureWatcher *watcher
 	// requests are answered in order, because clients match created responses by order.
 	requests    queue[*request]
 	queuedBytes int
