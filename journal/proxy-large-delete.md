@@ -16,3 +16,17 @@ That left 9 of 20 watches waiting: 1,024 unanswered fetches also withheld the fe
 **Cost.** Watches that all resume at one revision load a quarter fewer pages at a time. A fetch of an unrelated watch that starts at exactly the deletion's revision still waits.
 
 **Tests.** `TestLargeDeleteDelaysNoUnrelatedWatchOfProxy` in `test/watchsim`; `TestMergedGapsContainEveryAddedKey` in `watch`.
+
+## Several deletions
+
+Another tester (a model) that wrote none of the code read that three pending deletions take 24, 6 and 2 of a stream's 32 loads. Through a proxy, an unrelated value of 300 KiB then waited 63 ms for the first of three deletions of 614,400 keys.
+A replica is not affected, because it releases a waiting load every 2 ms.
+
+**Fix.** The first load of a start revision may exceed the limit, while fewer revisions than the limit have loads. The value then preceded all delete events, after 11 and 26 ms.
+
+**Cost.** Up to twice the loads, if a few revisions each have many watches. A proxy sends 3,808 small fetches instead of 4,080 before that rule applies. 20,000 watches of one stream resumed in 0.7 to 1.2 s, against 0.8 s, on a busy machine.
+
+**Test.** `TestSeveralLargeDeletesDelayNoUnrelatedWatch`.
+
+**What remains.** A fetch still waits if its stream awaits 32 deletions at once, or if its proxy awaits full pages of 16 (`TestKnownIssueManyLargeDeletesDelayWatchOfProxy`).
+A store allows 256, and a proxy cannot tell a fetch that waits from one that is slow. Admitting that many revisions was not tried: it would let 256 full pages, instead of 16, precede another client's fetch in every catch-up.

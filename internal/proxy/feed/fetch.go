@@ -8,8 +8,14 @@ import (
 	"quorate/internal/wire"
 )
 
-// maxBulkFetchCount bounds the full pages that precede the fetch of another watcher.
-const maxBulkFetchCount = 16
+const (
+	// maxBulkFetchCount bounds the full pages that precede the fetch of another watcher.
+	maxBulkFetchCount = 16
+	// A queue can exceed its fetch count by less than its revision count; see watch.LoadShares.HasCapacity.
+	maxBulkRevisionCount  = maxBulkFetchCount
+	maxSmallRevisionCount = 256
+	maxSmallFetchCount    = wire.MaxFeedFetchCount - maxSmallRevisionCount - maxBulkFetchCount - maxBulkRevisionCount
+)
 
 // fetchState is the part of a Client that reads pages from the upstream.
 type fetchState struct {
@@ -73,13 +79,13 @@ func (c *Client) selectQueue(f *fetch) *fetchQueue {
 
 func (c *Client) sendFetches(flushQueue *rpc.FlushQueue) {
 	if c.connection != nil && c.connection.hasResumed {
-		c.sendQueue(flushQueue, &c.smallFetches, wire.MaxFeedFetchCount-maxBulkFetchCount)
-		c.sendQueue(flushQueue, &c.bulkFetches, maxBulkFetchCount)
+		c.sendQueue(flushQueue, &c.smallFetches, maxSmallFetchCount, maxSmallRevisionCount)
+		c.sendQueue(flushQueue, &c.bulkFetches, maxBulkFetchCount, maxBulkRevisionCount)
 	}
 }
 
-func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCount int) {
-	for len(q.unsent) > 0 && q.sentCount < maxSentCount {
+func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCount, maxRevisionCount int) {
+	for len(q.unsent) > 0 && q.shares.HasCapacity(maxSentCount-q.sentCount, maxRevisionCount) {
 		next := q.unsent[0]
 		q.unsent[0] = nil
 		q.unsent = q.unsent[1:]

@@ -237,7 +237,7 @@ func (s *stream) advanceBacklog() bool {
 		return false
 	case len(b.loadedReads) > 0:
 		r = b.loadedReads.popFront()
-	case len(b.queuedReads) > 0 && b.waitCount < maxLoadCount:
+	case len(b.queuedReads) > 0 && b.shares.HasCapacity(maxLoadCount-b.waitCount, maxLoadCount):
 		if r = b.queuedReads.popFront(); !r.hasEnded && b.shares.HoldLoad(r.getStartRevision(), r, maxLoadCount-b.waitCount) {
 			return true
 		}

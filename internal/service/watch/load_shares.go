@@ -14,7 +14,13 @@ type loadShare[Load any] struct {
 	held        queue[Load]
 }
 
-// HoldLoad reports whether load exceeds the share of revision. If so, a later EndLoad returns it. freeCount must be positive.
+// HasCapacity reports whether a load may start, subject to HoldLoad. The shares of a few deletions can exhaust a limit, so the
+// first load of another revision needs no positive freeCount while fewer than maxRevisionCount revisions have active loads.
+func (s *LoadShares[Load]) HasCapacity(freeCount, maxRevisionCount int) bool {
+	return freeCount > 0 || len(s.sharesByRevision) < maxRevisionCount
+}
+
+// HoldLoad reports whether load exceeds the share of revision. If so, a later EndLoad returns it.
 func (s *LoadShares[Load]) HoldLoad(revision int64, load Load, freeCount int) (isHeld bool) {
 	share := s.sharesByRevision[revision]
 	if isHeld = share != nil && share.activeCount >= maxLoadShareFactor*freeCount; isHeld {
