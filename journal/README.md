@@ -174,6 +174,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [point-read-in-parts](point-read-in-parts.md) | A point read that was sent in parts mixed two versions |
 | [predecessor-disk](predecessor-disk.md) | A disk of the former cluster joined the new one |
 | [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
+| [progress-before-start-revision](progress-before-start-revision.md) | A progress request was dropped on a follower that was behind |
 | [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
 | [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
