@@ -29,7 +29,7 @@ A fast connection is limited too when three others are slow, for ten rounds or 1
 and 485 calls that were about to expire passed through one free stream meanwhile. A window of one call, closing it after cancellations, and a first probe that is overdue after 150 ms each still lost 3 to 12.
 Exempting small responses from the rounds lost 42. Bursts far above the CPU capacity of the replicas were not addressed.
 
-A connection without a keepalive stream has no byte window, so its responses wait behind its watch events. With a window for every connection that has a stream,
-`TestKnownIssueWatchEventsOnNarrowLinkDelayResponses` passed in one run. That was not kept, because every watcher would then [slow down after a rise of its latency](raised-latency-stalls-calls.md).
+A connection without a keepalive stream has no byte window, so its responses [waited behind its watch events](watch-events-delay-responses.md). With a window for every connection that has a stream,
+the test of that passed in one run. That was not kept, because every watcher would then [slow down after a rise of its latency](raised-latency-stalls-calls.md).
 
 **Tests.** test/overload: `LargePutsOnNarrowLinkLoseNoLease`. rpc: `RenewalOvertakesLargeResponseOfSlowConnection`, `LargeCallOfSlowConnectionCompletesAndLimitEnds`.

@@ -41,7 +41,7 @@ No client stayed blocked in three runs, one of them at 15 times the capacity.
 | 300 calls/s with 20% loss; five runs | 105 to 464 | 190 to 297 |
 | grpcio; 80 ms with 2% loss | 0 | 0 |
 | A spike of 500 ms for 3 s, which starts no pacing | 10 | 17 to 206; 34 to 101 before this fix |
-| The same spike, 1 s after the load has started | 23 | **156 to 202** |
+| The same spike, 1 s after the load has started | 23 | 156 to 202; [since fixed](#latency-jumps) |
 
 Node workers with synchronous tasks of 1 s completed as many calls as on `0f4185e`. The router was a TUN device, on a shared and saturated machine. Most cells are one to three runs.
 
@@ -61,12 +61,44 @@ Pacing does not cover the CPU: at three times the peak of replicas with under 2%
 
 ## Two links
 
-**Found by** a tester (a model) that wrote none of the code. Both cases are open. Each figure is one run, without an exact control.
+**Found by** a tester (a model) that wrote none of the code.
 
-**Symptom.** Forty Go clients offered three times their link's capacity, beside four on another link with 0.5% loss. 25 lost their sessions, against 32 on `0f4185e`.
-The four had 4 timeouts in 71 large calls, against none on `0f4185e`, and kept their leases.
+**Symptom.** Forty Go clients offered three to four times their link's capacity, beside four on another link. Most lost their sessions, and the four had timeouts, against none on `0f4185e`.
 
-**Cause, by reading.** The evidence is summed per server. Another link's bytes hide the surge, and its packets dilute the loss ratio. In turn, one lost packet makes a connection share any congestion.
-The fix stays, because the leases that it saves matter more than those timeouts. Evidence per link has not been tried.
+**Cause.** The evidence was summed per server. Another link's bytes hid the surge, and its packets diluted the loss ratio. In turn, one lost packet made a connection share any congestion.
 
-**Tests.** `TestKnownIssueBusyLinkHidesCongestionOfAnother` and `TestKnownIssueSingleLossSharesCongestionOfAnotherLink` show the two causes, without processes.
+**Fix.** Each host and each subnet with at least eight connections has its own evidence too, and only the narrowest congested group is limited. Two groups that start together count as the wider one.
+A connection shares a congestion by loss only at about 4%. A surge of calls counts even if that of the bytes is hidden.
+
+| The other link; its timeouts, and sessions lost on the full one | Before | After |
+|---|---|---|
+| Another host, with large calls | 32; 29 | 0 to 3; 2 to 4 |
+| Another host, with small calls | 1,130; 6 | 0; 3 to 5, and 3 with that link idle |
+| Another subnet, with large calls | 16; 3 | 0; 0 |
+| Large calls, in the subnet of 40 hosts on the full link | 16; 1 | 0 to 2; 0 |
+| Likewise with small calls | Not run | 0; **27 to 30** |
+
+Each figure is one or two runs on a shared machine, which was saturated in those before the fix.
+
+**Cost.** About 2 KB for each host that renews leases. **Open.** The bold cell: no group shows a surge, and the stalled connections supply too few samples of their loss.
+
+**Tests.** rpc: `CongestionIsDetectedOnlyOnItsOwnLink`, `CongestionSparesIdleLinkAndCoversSharedOne`, `OnlyHeavyLossSharesCongestion`, `LargeMessagesDoNotHideSurgeOfSmallCalls`, `KnownIssueBusyLinkHidesCongestionInSameSubnet`.
+
+## Latency jumps
+
+**Cause.** After a surge, a jump causes the same retransmissions as a long queue. Each connection then needed three round trips with a closed window to recognize its longer path.
+
+**Fix.** The probes at the start of a congestion are compared. If half of them have the same long delay, within 25%, all limits end after that one round trip.
+A connection whose first probe took over 1.5 s no longer takes a constant delay for its path: that had cost 11 of 80 leases once, behind a queue of 500 ms.
+
+| A spike of 3 s, 1 s after the load has started; timeouts | `0f4185e` | Before | After |
+|---|---|---|---|
+| 500 ms | 12 to 48 | 123 to 343 | 0 to 10 |
+| 700 ms | 0 to 1 | 713 to 2,236 | **45 to 72** |
+
+**Open.** Random loss of 15% after a surge still starts pacing: 1,680 of 3,600 calls timed out, against 3 on `0f4185e`.
+A lasting rise of 500 ms with 5% loss caused 2,541 to 2,799 timeouts, against 1,907 to 2,266 before and 2,570 on `0f4185e`. Behind a queue of 20 ms, 1 to 5 of 80 leases are lost, as before.
+
+**Failed attempt.** Ending the limits when a quarter of the lossy connections answer promptly left 1,586 timeouts. It also released a full link with a queue of 20 ms, which cost 14 leases.
+
+**Tests.** rpc: `EquallyDelayedProbesEndPacing`, `ConstantDelayAfterBacklogIsFullQueue`, `KnownIssueRandomLossAfterSurgeCountsAsCongestion`.

@@ -29,7 +29,10 @@ type OutputState struct {
 	// IsCongested means that the network holds up the output, and not only the receiver's window.
 	IsCongested bool
 	// QueuedBytes are unsent or unacknowledged.
-	QueuedBytes int
+	QueuedBytes, UnsentBytes int
+	AcknowledgedBytes        uint64
+	// IsReceiverFull means that nothing is in flight, and the receiver's window holds up the output.
+	IsReceiverFull bool
 	// QueueingDelay is the excess of the smoothed round-trip time over its minimum.
 	QueueingDelay time.Duration
 }
@@ -43,9 +46,11 @@ func (s *Stream) ReadOutputState() (state OutputState) {
 	}
 	state.QueuedBytes, _ = unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // It is 0 after an error.
 	state.QueueingDelay = getQueueingDelay(info)
+	state.UnsentBytes, state.AcknowledgedBytes = int(info.Notsent_bytes), info.Bytes_acked
 	if info.Unacked == 0 {
+		state.IsReceiverFull = info.Snd_wnd < min(info.Notsent_bytes, info.Snd_mss)
 		// A full queue of this machine has dropped the output.
-		state.IsCongested = info.Notsent_bytes > 0 && info.Snd_wnd >= min(info.Notsent_bytes, info.Snd_mss)
+		state.IsCongested = info.Notsent_bytes > 0 && !state.IsReceiverFull
 	} else {
 		state.IsCongested = info.Ca_state != stateOpen || state.QueueingDelay >= 2*AcknowledgmentDelay
 	}

@@ -40,8 +40,8 @@ type byteWindow struct {
 	probe                   probeState
 	// minDelay is the least since a congestion was reported. The limits have not reduced it, so it belongs to the path.
 	minDelay time.Duration
-	// unreportedBytes are not yet part of the server's offeredLoad.
-	unreportedBytes int
+	// unreportedCallCount and unreportedBytes are not yet part of an offeredLoad.
+	unreportedCallCount, unreportedBytes int
 	// isClientBusy means that the probe is overdue although the link is not slow.
 	isClientBusy bool
 	// The probe is overdue at overdueTime, the next round starts at resumeTime, and the limit ends at endTime. Each may be 0 for never.
@@ -61,10 +61,16 @@ func (w *byteWindow) getWakeTime(latestTime time.Duration) time.Duration {
 	return latestTime
 }
 
+func (c *connection) enableByteWindowLocked() {
+	if !c.byteWindow.isEnabled {
+		c.byteWindow.isEnabled, c.linkState.hostLink = true, c.server.joinLinks(c.remoteAddress)
+	}
+}
+
 // getSendableBytesLocked returns how many bytes of s flow control and the byteWindow allow. It may be negative.
 func (s *stream) getSendableBytesLocked() int {
 	c := s.connection
-	byteCount := min(s.sendWindowBytes, c.sendWindowBytes)
+	byteCount := min(s.getStreamWindowLocked(), c.sendWindowBytes)
 	if w := &c.byteWindow; w.size != 0 && !s.carriesRenewals {
 		return min(byteCount, w.size-w.sentBytes)
 	}
@@ -74,6 +80,9 @@ func (s *stream) getSendableBytesLocked() int {
 // countBytesLocked follows the DATA frames of byteCount bytes. The caller flushes the output.
 func (s *stream) countBytesLocked(byteCount int) {
 	c, w := s.connection, &s.connection.byteWindow
+	if s.carriesEvents {
+		c.countEventBytesLocked(byteCount)
+	}
 	if !w.isEnabled || s.carriesRenewals {
 		return
 	}
@@ -199,12 +208,17 @@ func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
 		return
 	}
 	c.callWindow.recordRoundTrip(now, now-w.probeTime, flushQueue.GetInputDelay())
-	l, delay := &c.server.linkCongestion, now-w.probeTime-c.callWindow.baseRoundTripTime-flushQueue.GetInputDelay()
+	l, delay := c.getLink(), now-w.probeTime-c.callWindow.baseRoundTripTime-flushQueue.GetInputDelay()
+	if w.probe.onsetLink != nil {
+		c.server.reportOnsetProbe(w.probe.onsetLink, delay)
+	}
 	if w.minDelay = min(w.minDelay, max(delay, 0)); delay >= minQueueingDelay && !w.probe.isLate {
 		// A probe counts by its duration, because short rounds are many.
 		weight := min(delay.Seconds()/maxRoundDelay.Seconds(), 1)
-		l.addSample(&l.lateByteProbes, lateByteThreshold, now, 0, weight)
-		l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, 0, weight)
+		for l, linkWeight := range c.iterateLinks(now) {
+			l.addSample(&l.lateByteProbes, lateByteThreshold, now, 0, weight*linkWeight)
+			l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, 0, weight*linkWeight)
+		}
 	}
 	isCongested := c.isCongestedSince(now-congestionMemory) || l.backlogTime.isAfter(now-2*minLimitDuration) || l.recurrenceTime.isAfter(now-byteLimitDuration)
 	isDraining := c.isCongestedSince(w.probeTime) || (delay >= minQueueingDelay && l.backlogTime.isAfter(now-drainDuration))

@@ -35,6 +35,8 @@ type callPacer struct {
 	minRoundTripTime time.Duration
 	// hadQueue means that the start of the round met a queue.
 	hadQueue bool
+	// hadBacklog means that the first probe took over confirmationDelay. A constant, shorter delay is then a full queue.
+	hadBacklog bool
 	// isConfirmed means that the congestion has outlasted a pause of confirmationDelay.
 	isConfirmed bool
 	// Until exemptionEndTime, the connection has shown that it does not share the congestion.
@@ -56,16 +58,36 @@ func (w *callWindow) hasDrainedLink() bool {
 	return w.pacer.rate != 0 && w.pacer.minRoundTripTime-w.baseRoundTripTime < minQueueingDelay
 }
 
+// detectLongerPath reports whether a paced probe repeats the long delay of an earlier one. It precedes the update of minRoundTripTime.
+func (w *callWindow) detectLongerPath(now, roundTripTime time.Duration) bool {
+	p := &w.pacer
+	if p.minRoundTripTime == reactor.NoDeadline {
+		p.hadBacklog = now-p.roundStartTime > confirmationDelay
+		return false
+	}
+	return !p.hadBacklog && p.minRoundTripTime-w.baseRoundTripTime >= minRaisedDelay && roundTripTime <= maxBaseRoundTripTime+targetRoundTripTime &&
+		(roundTripTime-p.minRoundTripTime).Abs() < minQueueingDelay
+}
+
 // startPacingLocked closes the window at once, because a later frame may wait for a retransmission.
 func (c *connection) startPacingLocked(flushQueue *FlushQueue) {
 	if w := &c.callWindow; w.pacer.rate == 0 && c.socket.CarriesRenewals && !w.isProbeOnly {
 		now, rate := c.socket.GetPollTime(), w.meanRate.rate
-		if !c.server.linkCongestion.load.isSurging(now) {
+		if !c.getLink().load.isSurging(now) {
 			rate /= initialRateDivisor
 		}
 		w.pacer = callPacer{rate: max(rate, minCallRate), roundStartTime: now, minRoundTripTime: reactor.NoDeadline}
 		w.size, w.callCount = minCallWindow, minCallWindow
 		c.endPacedRoundLocked(flushQueue)
+	}
+}
+
+func (c *connection) exemptFromPacingLocked(flushQueue *FlushQueue) {
+	w := &c.callWindow
+	wasPaced := w.pacer.rate != 0
+	if w.pacer = (callPacer{exemptionEndTime: c.socket.GetPollTime() + maxPauseDuration}); wasPaced {
+		w.size = 0
+		c.sendWindowProbeLocked(flushQueue)
 	}
 }
 
@@ -83,17 +105,13 @@ func (c *connection) endPacedRoundLocked(flushQueue *FlushQueue) {
 func (c *connection) handlePacedAckLocked(flushQueue *FlushQueue, roundTripTime time.Duration) {
 	w, p, now := &c.callWindow, &c.callWindow.pacer, c.socket.GetPollTime()
 	isFirst := p.minRoundTripTime == reactor.NoDeadline
-	isUnaffected := isFirst && c.linkState.lossyCount == 0 && (roundTripTime-w.baseRoundTripTime < minQueueingDelay || !c.linkState.isImpaired())
-	isPathLonger := p.minRoundTripTime-w.baseRoundTripTime >= minRaisedDelay && roundTripTime <= maxBaseRoundTripTime+targetRoundTripTime &&
-		(roundTripTime-p.minRoundTripTime).Abs() < minQueueingDelay
-	if isPathLonger {
-		// The rise has caused the retransmissions too.
-		w.baseRoundTripTime, c.linkState.lossyCount = roundTripTime, 0
-		c.setByteLimitLocked(flushQueue, 0)
+	isUnaffected := isFirst && !c.linkState.hasHeavyLoss() && (roundTripTime-w.baseRoundTripTime < minQueueingDelay || !c.linkState.isImpaired())
+	if w.detectLongerPath(now, roundTripTime) {
+		c.adoptLongerPathLocked(flushQueue, roundTripTime)
+		return
 	}
-	if isUnaffected || isPathLonger {
-		w.size, *p = 0, callPacer{exemptionEndTime: now + maxPauseDuration}
-		c.sendWindowProbeLocked(flushQueue)
+	if isUnaffected {
+		c.exemptFromPacingLocked(flushQueue)
 		return
 	}
 	p.minRoundTripTime = min(p.minRoundTripTime, max(roundTripTime, w.baseRoundTripTime))
@@ -104,7 +122,7 @@ func (c *connection) handlePacedAckLocked(flushQueue *FlushQueue, roundTripTime 
 		return
 	}
 	hasQueue := roundTripTime-p.minRoundTripTime >= minQueueingDelay && w.hasDrainedLink() && (p.isConfirmed || c.linkState.isImpaired()) &&
-		c.server.linkCongestion.congestionTime.isAfter(now-congestionMemory)
+		c.getLink().congestionTime.isAfter(now-congestionMemory)
 	if w.isClosed {
 		// The jitter spreads the rounds of the connections.
 		roundSeconds := min(float64(w.callCount)/p.rate, maxPacingPause.Seconds()) * (1 - rand.Float64()/2)
@@ -134,7 +152,11 @@ func (c *connection) adjustCallRate(hasQueue bool) {
 		}
 		p.rate = p.rate*(1+growth*growth) + rateGrowthPerSecond*min(w.dueTime-p.openTime, maxPacingPause).Seconds()
 	}
-	c.server.linkCongestion.pacingTime.recordEvent(now)
+	for l := c.getLink(); l != nil; l = l.wider {
+		if l.hasRecentCongestion(now) {
+			l.pacingTime.recordEvent(now)
+		}
+	}
 	w.slowTime = w.dueTime
 	w.size = min(max(int(p.rate*max(pacingRoundDuration, 2*w.baseRoundTripTime).Seconds()), minCallWindow), c.server.maxStreamCount)
 }
@@ -142,7 +164,7 @@ func (c *connection) adjustCallRate(hasQueue bool) {
 // extendPause reports whether a paced window remains closed until the backlog of all connections has drained.
 func (c *connection) extendPause() bool {
 	w, now := &c.callWindow, c.socket.GetPollTime()
-	p, congestionTime := &w.pacer, &c.server.linkCongestion.congestionTime
+	p, congestionTime := &w.pacer, &c.getLink().congestionTime
 	if p.rate == 0 || !w.isClosed {
 		return false
 	}

@@ -44,15 +44,14 @@ func TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit(t *testing.T) {
 
 // startRenewingPeer acknowledges the preface after prefaceDelay, opens a keepalive stream and makes callCount calls.
 func startRenewingPeer(t *testing.T, callCount int, prefaceDelay time.Duration) (*rawPeer, []byte) {
-	return connectRenewingPeer(t, startRenewalService(t), callCount, prefaceDelay)
+	return connectRenewingPeer(t, startRenewalService(t).address, callCount, prefaceDelay)
 }
 
-func startRenewalService(t *testing.T) (address string) {
+func startRenewalService(t *testing.T) *testServer {
 	service := newTestService()
 	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
 	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
-	serveTestService(t, service, socket, listener.Options{})
-	return socket.Addr().String()
+	return serveTestService(t, service, socket, listener.Options{})
 }
 
 func connectRenewingPeer(t *testing.T, address string, callCount int, prefaceDelay time.Duration, headerPairs ...string) (*rawPeer, []byte) {
@@ -81,7 +80,7 @@ func TestProbeOfDistantConnectionIsOverdueLater(t *testing.T) {
 
 func TestCCoreClientGetsNoStreamLimit(t *testing.T) {
 	t.Parallel()
-	peer, _ := connectRenewingPeer(t, startRenewalService(t), 200, 0, "user-agent", "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)")
+	peer, _ := connectRenewingPeer(t, startRenewalService(t).address, 200, 0, "user-agent", "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)")
 	if probeLimit, overdueLimit := peer.readStreamLimit(), peer.readStreamLimit(); probeLimit != 1<<16 || overdueLimit != probeLimit {
 		t.Fatalf("the limits without an acknowledgment are %d and %d, expected %d twice", probeLimit, overdueLimit, 1<<16)
 	}

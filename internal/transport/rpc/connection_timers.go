@@ -70,6 +70,9 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	if c.callWindow.dueTime != 0 {
 		wakeTime = min(wakeTime, c.callWindow.dueTime)
 	}
+	if c.eventWindow.dueTime != 0 {
+		wakeTime = min(wakeTime, c.eventWindow.dueTime)
+	}
 	if c.lingerDeadline != 0 {
 		wakeTime = min(wakeTime, c.lingerDeadline)
 	}
@@ -97,6 +100,7 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 		c.handleWindowTimerLocked(flushQueue)
 	}
 	c.handleByteWindowTimerLocked(flushQueue, now)
+	c.handleEventWindowTimerLocked(now)
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = reactor.NoDeadline
 		for s := range c.streams.IterateStreams() {

@@ -69,6 +69,7 @@ type writerState struct {
 	heldProbeTime      time.Duration
 	bytesSinceProbeAck int
 	progressPings      progressPings
+	eventWindow        eventWindow
 }
 
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.
@@ -94,7 +95,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 }
 
 func (c *connection) enqueueBlockedStreamLocked(s *stream) {
-	if s.isBlocked || s.pending.GetLength() == 0 || s.sendWindowBytes <= 0 {
+	if s.isBlocked || s.pending.GetLength() == 0 || s.getStreamWindowLocked() <= 0 {
 		return
 	}
 	if len(c.blockedStreamIDs) > 2*c.streams.Count {
@@ -111,7 +112,7 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 func (c *connection) drainBlockedStreamsLocked() {
 	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < writableOutputBytes {
 		s := c.streams.GetStream(c.blockedStreamIDs[0])
-		if s != nil && s.sendWindowBytes > 0 && s.getSendableBytesLocked() <= 0 {
+		if s != nil && s.getStreamWindowLocked() > 0 && s.getSendableBytesLocked() <= 0 {
 			// The next round of the byteWindow continues with s.
 			return
 		}

@@ -64,7 +64,7 @@ func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) e
 		s, err := c.findStreamLocked(f.StreamID)
 		if s != nil {
 			if c.byteWindow.size != 0 && s.isUnary && !s.isReceiveClosed {
-				c.server.linkCongestion.reportCanceledRequest(c.socket.GetPollTime())
+				c.reportCanceledRequest(c.socket.GetPollTime())
 			}
 			c.removeStreamLocked(flushQueue, s, c.convertResetCode(s, h2.ErrCode(binary.BigEndian.Uint32(f.Payload))))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/reactor"
 )
 
@@ -96,4 +97,9 @@ func BindUnsentBytes(call Call) func() int {
 		defer c.mutex.Unlock()
 		return c.unsentBytes
 	}
+}
+
+// ReportCongestion acts as if the evidence of all connections had passed a threshold.
+func (server *Server) ReportCongestion() {
+	server.reportCongestion(&server.linkCongestion, &server.linkCongestion.congestionTime, clock.ReadMonotonic())
 }

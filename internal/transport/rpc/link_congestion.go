@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +27,20 @@ var (
 	cancellationThreshold = evidenceThreshold{count: 4, toleratedPerSecond: 4}
 )
 
-// eventTime is when something last happened on any of a server's connections.
-type eventTime struct{ nanoseconds atomic.Int64 }
+// eventTime is when something last happened on any connection of a group.
+type eventTime struct {
+	nanoseconds atomic.Int64
+	// wider, if not nil, is the same event of the group that contains this one.
+	wider *eventTime
+}
 
 func (e *eventTime) recordEvent(now time.Duration) { e.nanoseconds.Store(int64(now)) }
 
 func (e *eventTime) isAfter(startTime time.Duration) bool {
+	return e != nil && (e.isOwnAfter(startTime) || e.wider.isAfter(startTime))
+}
+
+func (e *eventTime) isOwnAfter(startTime time.Duration) bool {
 	return e.nanoseconds.Load() > int64(max(startTime, 0))
 }
 
@@ -54,11 +63,19 @@ func (e *evidenceSum) addSample(now time.Duration, failureCount, totalCount floa
 	return isExceeded
 }
 
-// linkCongestion combines the evidence of a server's connections.
+// linkCongestion combines the evidence of the connections from prefix, or of all those of a server if wider is nil.
 type linkCongestion struct {
+	wider           *linkCongestion
+	prefix          netip.Prefix
+	connectionCount atomic.Int64
+
 	load offeredLoad
 	// lossTime is that of the last lost packet. congestionTime is that of the last evidence that calls congest a link, and backlogTime that large messages do.
 	lossTime, congestionTime, backlogTime eventTime
+	// onsetTime is the start of the last congestion outside of pacing. Paced calls exceed a link so little that its queue delays all probes equally.
+	onsetTime eventTime
+	// narrowerOnsetTime is the start of the last congestion of a group within this one.
+	narrowerOnsetTime eventTime
 	// pacingTime is the end of the last round in which a connection used its rate.
 	pacingTime eventTime
 	// recurrenceTime is when a congestion last returned after the limits had been relaxed, while clients canceled many incomplete requests.
@@ -67,12 +84,17 @@ type linkCongestion struct {
 	mutex                                                               sync.Mutex
 	outputLoss, inputLoss                                               lossDetector
 	lateCallProbes, lateByteProbes, stalledByteProbes, canceledRequests evidenceSum
+	onset                                                               onsetProbes
 	// The loss has been heavy from heavyLossStartTime to heavyLossTime.
 	heavyLossStartTime, heavyLossTime time.Duration
 }
 
 func (l *linkCongestion) isPlausible(now time.Duration) bool {
-	return l.load.isSurging(now) || l.congestionTime.isAfter(now-congestionMemory) || l.pacingTime.isAfter(now-maxPacingPause)
+	return l.load.isSurging(now) || l.hasRecentCongestion(now)
+}
+
+func (l *linkCongestion) hasRecentCongestion(now time.Duration) bool {
+	return l.congestionTime.isAfter(now-congestionMemory) || l.pacingTime.isAfter(now-maxPacingPause)
 }
 
 // addSample takes one of the sums of l.
@@ -83,20 +105,27 @@ func (l *linkCongestion) addSample(sum *evidenceSum, threshold evidenceThreshold
 }
 
 // addCallProbe tolerates the late probes that the link's own loss explains. lateCount is 0 or 1.
-func (l *linkCongestion) addCallProbe(now time.Duration, lateCount float64) (isExceeded bool) {
+func (l *linkCongestion) addCallProbe(now time.Duration, lateCount, weight float64) (isExceeded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.lateCallProbes.addSample(now, lateCount-2*(l.outputLoss.getBaseRatio()+l.inputLoss.getBaseRatio()), 1, lateCallThreshold)
+	return l.lateCallProbes.addSample(now, weight*(lateCount-2*(l.outputLoss.getBaseRatio()+l.inputLoss.getBaseRatio())), weight, lateCallThreshold)
 }
 
-func (l *linkCongestion) reportCanceledRequest(now time.Duration) {
-	if l.addSample(&l.canceledRequests, cancellationThreshold, now, 1, 1) {
-		l.cancellationTime.recordEvent(now)
+func (c *connection) reportCanceledRequest(now time.Duration) {
+	for l, weight := range c.iterateLinks(now) {
+		if l.addSample(&l.canceledRequests, cancellationThreshold, now, weight, weight) {
+			l.cancellationTime.recordEvent(now)
+		}
 	}
 }
 
-func (server *Server) reportLosses(now time.Duration, output, input lossSample) {
-	l := &server.linkCongestion
+func (c *connection) reportLosses(now time.Duration, output, input lossSample) {
+	for l, weight := range c.iterateLinks(now) {
+		c.server.reportLosses(l, now, output.scaleCounts(weight), input.scaleCounts(weight))
+	}
+}
+
+func (server *Server) reportLosses(l *linkCongestion, now time.Duration, output, input lossSample) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	threshold := steadyLossThreshold
@@ -111,24 +140,32 @@ func (server *Server) reportLosses(now time.Duration, output, input lossSample) 
 	}
 	// Reordering looks like loss, but delays no probe.
 	if l.heavyLossTime = now; l.isPlausible(now) || (now-l.heavyLossStartTime >= minLossDuration && server.slowProbeTime.isAfter(now-minLimitDuration)) {
-		server.reportCongestion(&l.congestionTime, now)
+		server.reportCongestion(l, &l.congestionTime, now)
 	}
 }
 
-// reportCongestion records event. At its start all connections that renew leases are limited, because a stalled one has no input,
+// reportCongestion records an event of l. At its start all connections of l are limited, because a stalled one has no input,
 // and what an idle one would send can occupy a shared link for seconds. On a fast link, that limit ends within ten round trips.
-func (server *Server) reportCongestion(event *eventTime, now time.Duration) {
-	l := &server.linkCongestion
+func (server *Server) reportCongestion(l *linkCongestion, event *eventTime, now time.Duration) {
+	l, event = l.widenCongestion(event, now)
 	isNew := !event.isAfter(now-minLimitDuration) && !l.congestionTime.isAfter(now-minLimitDuration)
 	if isNew && event.isAfter(now-byteLimitDuration) && l.cancellationTime.isAfter(now-maxRoundDelay) {
 		l.recurrenceTime.recordEvent(now)
 	}
-	if event.recordEvent(now); isNew {
-		go server.updateConnections(func(c *connection) {
-			if c.byteWindow.isEnabled {
-				c.isLimitRequested = true
-				c.notifyPollerLocked()
-			}
-		})
+	if isNew && !l.pacingTime.isAfter(now-maxPacingPause) {
+		l.onsetTime.recordEvent(now)
 	}
+	if event.recordEvent(now); isNew {
+		server.notifyLink(l, 0)
+	}
+}
+
+// notifyLink makes the pollers call handleLimitRequestLocked for each connection of l.
+func (server *Server) notifyLink(l *linkCongestion, latencyRise time.Duration) {
+	go server.updateConnections(func(c *connection) {
+		if l.containsLink(c.linkState.hostLink) {
+			c.isLimitRequested, c.linkState.latencyRise = true, latencyRise
+			c.notifyPollerLocked()
+		}
+	})
 }

@@ -19,8 +19,13 @@ const (
 
 // offeredLoad sums the bytes that the connections with leases try to transfer, whether or not their link carries them.
 type offeredLoad struct {
+	// overhead omits the messages, because a few large ones on another link would hide a surge of small calls.
+	total, overhead loadHistory
+	surgeTime       eventTime
+}
+
+type loadHistory struct {
 	currentBytes, currentSlot atomic.Int64
-	surgeTime                 eventTime
 
 	mutex sync.Mutex
 	// slotBytes starts with the newest slot.
@@ -31,11 +36,18 @@ func (l *offeredLoad) isSurging(now time.Duration) bool {
 	return l.surgeTime.isAfter(now - 3*loadSlotDuration)
 }
 
-func (l *offeredLoad) addBytes(now time.Duration, byteCount int) {
+func (l *offeredLoad) addCalls(now time.Duration, callCount, messageBytes int) {
+	overheadBytes := callCount * callOverheadBytes
+	if hasByteSurge, hasCallSurge := l.total.addBytes(now, overheadBytes+messageBytes), l.overhead.addBytes(now, overheadBytes); hasByteSurge || hasCallSurge {
+		l.surgeTime.recordEvent(now)
+	}
+}
+
+func (l *loadHistory) addBytes(now time.Duration, byteCount int) (isSurging bool) {
 	l.currentBytes.Add(int64(byteCount))
 	slot, previousSlot := int64(now/loadSlotDuration), l.currentSlot.Load()
 	if slot <= previousSlot || !l.currentSlot.CompareAndSwap(previousSlot, slot) {
-		return
+		return false
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -47,12 +59,11 @@ func (l *offeredLoad) addBytes(now time.Duration, byteCount int) {
 	for index := surgeSlotCount; index <= loadSlotCount-surgeSlotCount; index++ {
 		earlierBytes = max(earlierBytes, l.sumPeriod(index))
 	}
-	if recentBytes := l.sumPeriod(0); recentBytes >= minSurgeBytes && float64(recentBytes) >= surgeFactor*float64(earlierBytes) {
-		l.surgeTime.recordEvent(now)
-	}
+	recentBytes := l.sumPeriod(0)
+	return recentBytes >= minSurgeBytes && float64(recentBytes) >= surgeFactor*float64(earlierBytes)
 }
 
-func (l *offeredLoad) sumPeriod(firstIndex int) (totalBytes int64) {
+func (l *loadHistory) sumPeriod(firstIndex int) (totalBytes int64) {
 	for _, byteCount := range l.slotBytes[firstIndex:][:surgeSlotCount] {
 		totalBytes += byteCount
 	}

@@ -22,11 +22,13 @@ const (
 type probeState struct {
 	// followsBacklog means that it was sent without a limit.
 	followsBacklog bool
-	// isLate and isStalled tell how it has been reported to the server's linkCongestion.
+	// isLate and isStalled tell how it has been reported to each linkCongestion.
 	isLate, isStalled bool
 	// The kernel had transferred startBytes when it was sent, and checkedBytes when it was last overdue.
 	startBytes, checkedBytes int
 	outOfOrderCount          uint32
+	// onsetLink is the result of addOnsetProbe.
+	onsetLink *linkCongestion
 }
 
 // hasSlowLinkLocked tells whether an overdue probe waits for the link, or for a busy or paused client (journal/busy-client-throttled.md).
@@ -49,7 +51,7 @@ func (c *connection) handleOverdueProbeLocked(flushQueue *FlushQueue, now time.D
 			c.startByteLimitLocked(flushQueue, min(max(transferredBytes-w.probe.startBytes, initialByteWindow), maxByteWindow))
 		}
 	}
-	if now-w.probeTime >= maxPacingPause && c.server.linkCongestion.congestionTime.isAfter(now-congestionMemory) {
+	if now-w.probeTime >= maxPacingPause && c.getLink().congestionTime.isAfter(now-congestionMemory) {
 		// The link has drained by now. Earlier, these retransmissions would fill a long queue with duplicates.
 		c.socket.UseLinearTimeouts()
 	}
@@ -58,28 +60,33 @@ func (c *connection) handleOverdueProbeLocked(flushQueue *FlushQueue, now time.D
 }
 
 func (c *connection) reportOverdueProbeLocked(now, delay time.Duration, transferredBytes int) {
-	p, l := &c.byteWindow.probe, &c.server.linkCongestion
-	// A backlog that precedes the limits prolongs them while it drains.
-	isCongested := p.followsBacklog && transferredBytes > p.checkedBytes && delay < 2*maxStallDelay && l.backlogTime.isAfter(now-drainDuration)
-	var weight float64
-	switch {
-	case p.isLate:
-	case l.load.isSurging(now):
-		p.isLate, weight = true, surgeProbeWeight
-	case delay >= maxRoundDelay:
-		p.isLate, weight = true, lateProbeWeight
-	case p.followsBacklog && p.checkedBytes == 0 && transferredBytes-p.startBytes < maxStarvedBytes && c.socket.ReadPacketCounts().OutOfOrderCount != p.outOfOrderCount:
-		weight = starvedProbeWeight
+	p := &c.byteWindow.probe
+	wasLate, becomesStalled := p.isLate, !p.isStalled && delay >= maxStallDelay
+	isStarved := p.followsBacklog && p.checkedBytes == 0 && transferredBytes-p.startBytes < maxStarvedBytes && c.socket.ReadPacketCounts().OutOfOrderCount != p.outOfOrderCount
+	for l, linkWeight := range c.iterateLinks(now) {
+		// A backlog that precedes the limits prolongs them while it drains.
+		isCongested := p.followsBacklog && transferredBytes > p.checkedBytes && delay < 2*maxStallDelay && l.backlogTime.isOwnAfter(now-drainDuration)
+		var weight float64
+		switch {
+		case wasLate:
+		case l.load.isSurging(now):
+			p.isLate, weight = true, surgeProbeWeight
+		case delay >= maxRoundDelay:
+			p.isLate, weight = true, lateProbeWeight
+		case isStarved:
+			weight = starvedProbeWeight
+		}
+		if weight > 0 {
+			isCongested = l.addSample(&l.lateByteProbes, lateByteThreshold, now, weight*linkWeight, 0) || isCongested
+		}
+		if becomesStalled {
+			isCongested = l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, linkWeight, linkWeight) || isCongested
+		}
+		if isCongested {
+			c.server.reportCongestion(l, &l.backlogTime, now)
+		}
 	}
-	if p.checkedBytes = transferredBytes; weight > 0 {
-		isCongested = l.addSample(&l.lateByteProbes, lateByteThreshold, now, weight, 0) || isCongested
-	}
-	if !p.isStalled && delay >= maxStallDelay {
-		p.isStalled, isCongested = true, l.addSample(&l.stalledByteProbes, stalledByteThreshold, now, 1, 1) || isCongested
-	}
-	if isCongested {
-		c.server.reportCongestion(&l.backlogTime, now)
-	}
+	p.checkedBytes, p.isStalled = transferredBytes, p.isStalled || becomesStalled
 }
 
 func (c *connection) readTransferredBytesLocked() int {
@@ -90,15 +97,23 @@ func (c *connection) readTransferredBytesLocked() int {
 	return int(progress.ReceivedBytes + progress.AcknowledgedBytes)
 }
 
-// handleLimitRequestLocked follows the start of a congestion, which the connection may not share.
+// handleLimitRequestLocked follows the start of a congestion, which the connection may not share, or its refutation.
 func (c *connection) handleLimitRequestLocked(flushQueue *FlushQueue) {
+	if rise := c.linkState.latencyRise; rise != 0 {
+		if c.byteWindow.size != 0 {
+			c.adoptLongerPathLocked(flushQueue, min(c.callWindow.baseRoundTripTime+rise, maxRaisedBase))
+		}
+		return
+	}
 	c.byteWindow.size, c.byteWindow.minDelay = min(c.byteWindow.size, initialByteWindow), minRaisedDelay
 	c.startByteLimitLocked(flushQueue, initialByteWindow)
-	if c.sampleLinkLocked(flushQueue); c.server.linkCongestion.congestionTime.isAfter(c.socket.GetPollTime() - targetRoundTripTime) {
+	if c.sampleLinkLocked(flushQueue); c.getLink().congestionTime.isAfter(c.socket.GetPollTime() - targetRoundTripTime) {
 		c.startPacingLocked(flushQueue)
 		// The responses to the calls in flight would keep the link full, so they wait for one round trip.
 		c.byteWindow.sentBytes = c.byteWindow.size
-		c.sendByteProbeLocked()
+		if c.sendByteProbeLocked(); c.byteWindow.isProbing {
+			c.byteWindow.probe.onsetLink = c.getLink().addOnsetProbe(c.socket.GetPollTime())
+		}
 		c.scheduleFlushLocked(flushQueue)
 	}
 }

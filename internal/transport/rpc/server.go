@@ -83,6 +83,7 @@ type Server struct {
 	streamBytes atomic.Int64
 
 	linkCongestion linkCongestion
+	addressLinks   addressLinks
 
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}
@@ -151,6 +152,7 @@ func (server *Server) newConnection(conn *reactor.Conn, prefaceBytes int, poller
 }
 
 func (server *Server) removeConnection(c *connection) {
+	server.leaveLinks(c.linkState.hostLink)
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	delete(server.connections, c)

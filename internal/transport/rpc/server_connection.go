@@ -56,9 +56,9 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	}
 	c.lastAcceptedStreamID = streamID
 	if s.carriesRenewals {
-		c.byteWindow.isEnabled = true
+		c.enableByteWindowLocked()
 	} else if c.byteWindow.isEnabled {
-		c.byteWindow.unreportedBytes += callOverheadBytes
+		c.byteWindow.unreportedCallCount++
 	}
 	if c.addStreamLocked(s); err == nil {
 		if err = c.reserveStreamLocked(s); err != nil && s.isPlainHTTP {
@@ -170,6 +170,7 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		return Route{StreamHandler: exchange.startHandler}, "", nil
 	}
 	s.carriesRenewals, s.isLogin = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, path == etcdserverpb.Auth_Authenticate_FullMethodName
+	s.carriesEvents = path == etcdserverpb.Watch_Watch_FullMethodName
 	if err := c.server.router.CheckCluster(s); err != nil {
 		return Route{}, "", err
 	}

@@ -44,6 +44,7 @@ type stream struct {
 	// endsOnShutdown is true for a server's streaming call.
 	endsOnShutdown  bool
 	carriesRenewals bool
+	carriesEvents   bool
 	// isLogin selects the refusal of outcome.ConvertLoginError.
 	isLogin bool
 
