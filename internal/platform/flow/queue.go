@@ -61,7 +61,7 @@ type client[Owner any] struct {
 	weight                    int
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
-	// exemptCost is the part of waitingCost that holds have caused, instead of the client's own excess.
+	// exemptCost is the part of waitingCost that holds of large requests have caused, instead of the client's own excess. It is at most maxClientCost.
 	exemptCost int
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
 	finishTag         float64
@@ -148,7 +148,9 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c.waiting = append(c.waiting, r)
 	c.waitingCost += r.Cost
 	if q.waitingCost += r.Cost; r.IsHeld {
-		q.heldCost, c.exemptCost = q.heldCost+r.Cost, c.exemptCost+r.Cost
+		if q.heldCost += r.Cost; r.Cost > maxSmallCost {
+			c.exemptCost = min(c.exemptCost+r.Cost, maxClientCost)
+		}
 	}
 	if q.markListed(c); len(c.waiting) == 1 {
 		q.markReady(c)
