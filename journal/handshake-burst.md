@@ -30,8 +30,4 @@ A saturated poller now refuses logins too, with `Unavailable`, after which etcd'
 
 ## Many cores
 
-**Open.** A rerun of the JSON step with replicas that started on 32 cores, and then got a quota of 11 to 13% of one, lost 2 and 55 of 60 sessions, and up to 8 of 20 behind host proxies. Recovery took 16 and 24 s.
-Two earlier builds with this fix failed too. One run on four cores lost no session, but one of two `quorate lock` commands lost its lock, and recovery took 12 s.
-
-The likely cause is that the bound on concurrent handshakes follows the core count at the start. No further fix has been tried.
-`TestKnownIssueHandshakeBurstStarvesThrottledReplicasWithManyCores` shows it.
+The burst still ended sessions on replicas that started on 32 cores and then got a small quota. The bound now [follows the quota](cpu-quota.md).

@@ -35,8 +35,4 @@ The end of the stream's context now releases it too (`TestUnreadStreamReleasesIt
 
 ## Many cores
 
-**Open.** A rerun of the tester's case with replicas that started on 32 cores, and then got a quota of 19 to 27% of one, lost 22 and 68 of 160 sessions, and up to 5 of 20 behind host proxies.
-Two earlier builds with this fix failed too. One run on four cores lost none.
-
-The likely cause is that the slots follow the core count at the start: 2,048 instead of 256. A count that follows the measured delay has not been tried.
-`TestKnownIssueLockBurstStarvesThrottledReplicasWithManyCores` shows it.
+The burst still ended sessions on replicas that started on 32 cores and then got a small quota. The bound now [follows the quota](cpu-quota.md).

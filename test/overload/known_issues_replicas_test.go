@@ -73,8 +73,7 @@ func overloadReplicasWithManyCores(t *testing.T, callRate float64, sendCall func
 	clients.requireLiveSessions(t)
 }
 
-func TestKnownIssueLockBurstStarvesThrottledReplicasWithManyCores(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestLockBurstOnThrottledReplicasWithManyCoresLosesNoLease(t *testing.T) {
 	overloadReplicasWithManyCores(t, 2000, func(ctx context.Context, _ *cluster.Cluster, clients directClients, index int) error {
 		session := clients[index%len(clients)]
 		locks := v3lockpb.NewLockClient(session.Client().ActiveConnection())
@@ -87,8 +86,7 @@ func TestKnownIssueLockBurstStarvesThrottledReplicasWithManyCores(t *testing.T) 
 }
 
 // Each timeout closes an HTTP/1.1 connection, so the next request needs a handshake.
-func TestKnownIssueHandshakeBurstStarvesThrottledReplicasWithManyCores(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestHandshakeBurstOnThrottledReplicasWithManyCoresLosesNoLease(t *testing.T) {
 	var configuration sync.Once
 	transport := &http.Transport{MaxIdleConnsPerHost: 1000, MaxConnsPerHost: 2000}
 	t.Cleanup(transport.CloseIdleConnections)

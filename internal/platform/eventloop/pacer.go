@@ -47,6 +47,7 @@ func (p *Pacer) RecordEvents(now time.Duration, eventCount int) bool {
 			minRate = minOpenLoopEventsPerSecond
 		}
 		p.eventsPerSecond, p.isPaced = rate, rate >= minRate || (p.isPaced && 2*rate >= minRate)
+		p.isPaced = p.isPaced && (p.Threads == nil || !p.Threads.sharesProcessors.Load())
 		p.windowStartTime, p.eventCount = now, 0
 	}
 	return p.isPaced

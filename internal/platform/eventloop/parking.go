@@ -3,6 +3,7 @@ package eventloop
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 )
 
 // While the process uses little CPU, because it is idle or has a small quota, the loops are ordinary goroutines that park in
@@ -48,11 +50,25 @@ func (t *Threads) shouldPark(now time.Duration) bool {
 		defer t.mutex.Unlock()
 		if now-t.parking.sampleTime >= yieldInterval {
 			t.parking.recordUsage(now, clock.ReadProcessCPUTime())
+			t.applyQuotaLocked(cores.GetQuota())
 			t.isParking.Store(t.parking.isParking)
 			t.placeThreadsLocked()
 		}
 	}
 	return t.isParking.Load()
+}
+
+// applyQuotaLocked makes the loops park and share as many processors as quota has cores, if that is at most half of coreCount.
+// More threads would use a period's quota at its start and overdraw it on each core, which stops consensus for many periods (journal/cpu-quota.md).
+func (t *Threads) applyQuotaLocked(quota float64) {
+	processorCount, sharesProcessors := t.maxProcessorCount, quota != 0 && 2*quota <= float64(t.coreCount)
+	if sharesProcessors {
+		processorCount, t.parking.isParking = int(math.Ceil(quota)), true
+	}
+	if t.sharesProcessors.Store(sharesProcessors); processorCount != t.processorCount {
+		t.processorCount = processorCount
+		runtime.GOMAXPROCS(processorCount)
+	}
 }
 
 // setParking releases the loop's thread, or takes one again.

@@ -44,6 +44,9 @@ type ThreadOptions struct {
 type Threads struct {
 	pollerCount     int
 	hasServiceLoops bool
+	coreCount       int
+	// maxProcessorCount is GOMAXPROCS unless sharesProcessors.
+	maxProcessorCount int
 	// cores is nil unless the loops are pinned. The first pollerCount go to the pollers.
 	cores []int
 	// monitorThreadID is a thread that is never bound to fewer than all cores, so its affinity
@@ -58,8 +61,11 @@ type Threads struct {
 	// openLoopTime and closedLoopTime are those of recent calls of RecordLoadKind.
 	openLoopTime, closedLoopTime atomic.Int64
 	isParking                    atomic.Bool
+	// sharesProcessors means that a CPU quota has lowered processorCount, so no loop may wait while it holds a processor.
+	sharesProcessors atomic.Bool
 
-	mutex sync.Mutex
+	mutex          sync.Mutex
+	processorCount int
 	// owners maps the ID of each bound thread to its loop.
 	owners  map[int]*Loop
 	packing packingPolicy
@@ -71,11 +77,16 @@ type Threads struct {
 }
 
 // NewThreads sets GOMAXPROCS so that each loop has a processor besides those of the other goroutines.
-// From then on GOMAXPROCS is not the number of cores. It configures new threads until ctx ends.
+// From then on GOMAXPROCS is not the number of cores. It configures new threads and follows the CPU quota until ctx ends.
 func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	const minSharedProcessorCount = 3
-	runtime.GOMAXPROCS(options.PollerCount + options.ServiceLoopCount + max(options.CoreCount, minSharedProcessorCount))
-	t := &Threads{pollerCount: options.PollerCount, hasServiceLoops: options.ServiceLoopCount > 0, owners: map[int]*Loop{}}
+	processorCount := options.PollerCount + options.ServiceLoopCount + max(options.CoreCount, minSharedProcessorCount)
+	runtime.GOMAXPROCS(processorCount)
+	t := &Threads{
+		pollerCount: options.PollerCount, hasServiceLoops: options.ServiceLoopCount > 0, owners: map[int]*Loop{},
+		coreCount: options.CoreCount, maxProcessorCount: processorCount, processorCount: processorCount,
+	}
+	go monitorQuota(ctx)
 	var set unix.CPUSet
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if !options.IsPinned || err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() != options.CoreCount || options.PollerCount >= options.CoreCount {

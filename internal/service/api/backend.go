@@ -102,7 +102,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		clusterID:   replicaStatus.ClusterID,
 		memberID:    uint64(replicaStatus.MemberID),
 		authChanges: semaphore.NewWeighted(maxPendingAuthBytes),
-		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1)},
+		readCores:   newCoreQueue(options.CoreCount),
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}
 	backend.machine.ObserveLargeDeletes(backend.logAppliedDelete)

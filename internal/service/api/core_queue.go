@@ -5,13 +5,26 @@ import (
 	"sync"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/cores"
 )
+
+// readCoreShare is the share of the cores that large reads may use.
+const readCoreShare = 0.75
 
 // coreQueue shares a number of cores among clients, in round-robin order at each level of their paths.
 type coreQueue struct {
-	mutex         sync.Mutex
-	freeCoreCount int
-	root          taskTree
+	mutex                    sync.Mutex
+	coreCount, freeCoreCount int
+	root                     taskTree
+}
+
+func newCoreQueue(processCoreCount int) coreQueue {
+	coreCount := max(int(readCoreShare*float64(processCoreCount)), 1)
+	return coreQueue{coreCount: coreCount, freeCoreCount: coreCount}
+}
+
+func (q *coreQueue) countDisabledCores() int {
+	return cores.CountDisabledSlots(q.coreCount, readCoreShare, 1)
 }
 
 // taskTree holds the waiting tasks of the clients with a common path prefix. A node has tasks or subtrees.
@@ -27,7 +40,7 @@ type taskTree struct {
 func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.freeCoreCount > 0 {
+	if q.freeCoreCount > q.countDisabledCores() {
 		q.freeCoreCount--
 		start()
 		return
@@ -48,7 +61,7 @@ func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start
 func (q *coreQueue) releaseCore() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.root.ids) == 0 {
+	if len(q.root.ids) == 0 || q.freeCoreCount < q.countDisabledCores() {
 		q.freeCoreCount++
 	} else {
 		q.root.removeTask()()

@@ -11,12 +11,14 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
 const (
-	maxQueuedHashes = 4096
+	maxQueuedHashes  = 4096
+	hashSlotsPerCore = 0.25
 	// One slot of every oldestWaiterInterval goes to the oldest waiter, whatever its attempt counts.
 	oldestWaiterInterval = 8
 	// The attempt counts are cleared after attemptCountLifetime, or when there are maxAttemptCounts.
@@ -34,13 +36,17 @@ type attemptSource struct {
 // hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connections and hosts, also behind proxies, have the
 // fewest failed or waiting attempts, and whose user has the fewest failed ones. So wrong passwords do not delay correct ones.
 type hashQueue struct {
-	mutex         sync.Mutex
-	freeSlotCount int
+	mutex                    sync.Mutex
+	slotCount, freeSlotCount int
 	// waiters is in arrival order.
 	waiters        []*hashWaiter
 	attemptCounts  map[attemptSource]*int
 	clearTime      time.Duration
 	selectionCount int
+}
+
+func (q *hashQueue) countDisabledSlots() int {
+	return cores.CountDisabledSlots(q.slotCount, hashSlotsPerCore, 1)
 }
 
 type hashWaiter struct {
@@ -86,7 +92,7 @@ func (q *hashQueue) runQueued(ctx context.Context, user string, work func() erro
 	} else {
 		*waiter.userFailureCount++
 	}
-	if len(q.waiters) == 0 {
+	if len(q.waiters) == 0 || q.freeSlotCount < q.countDisabledSlots() {
 		q.freeSlotCount++
 	} else {
 		q.removeWaiterLocked(q.selectWaiterLocked(), nil)
@@ -134,7 +140,7 @@ func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {
 	}
 	waiter.userFailureCount = findCount(attemptSource{userDigest: userDigest})
 	waiter.addAttempts(1)
-	if q.waiters = append(q.waiters, waiter); q.freeSlotCount > 0 {
+	if q.waiters = append(q.waiters, waiter); q.freeSlotCount > q.countDisabledSlots() {
 		q.freeSlotCount--
 		q.removeWaiterLocked(waiter, nil)
 	} else if len(q.waiters) > maxQueuedHashes {

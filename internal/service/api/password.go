@@ -35,8 +35,9 @@ type passwordHasher struct {
 }
 
 func newPasswordHasher(coreCount int) *passwordHasher {
+	slotCount := max(int(hashSlotsPerCore*float64(coreCount)), 1)
 	return &passwordHasher{
-		queue:           hashQueue{freeSlotCount: max(coreCount/4, 1)},
+		queue:           hashQueue{slotCount: slotCount, freeSlotCount: slotCount},
 		digestKey:       []byte(rand.Text()),
 		isMatchByDigest: map[[sha256.Size]byte]bool{},
 	}

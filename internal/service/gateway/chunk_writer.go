@@ -28,7 +28,7 @@ const (
 // chunkWriter makes each document of a stream one HTTP chunk, because libraries such as etcd3gw parse every chunk
 // as one. It splits a document for which it finds no memory, unless it has a framer. A client must read what is reserved for it at a minimum rate.
 type chunkWriter struct {
-	slots  coreSlots
+	slots  *coreSlots
 	writer http.ResponseWriter
 	// framer is nil, or the same as writer. It requires getMaxRemainingBytes, which bounds the part of the document that Write has not accepted.
 	framer               *chunkFramer

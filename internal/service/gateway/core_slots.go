@@ -1,17 +1,57 @@
 package gateway
 
-import "io"
+import (
+	"io"
+	"sync"
+
+	"quorate/internal/platform/cores"
+)
+
+const slotsPerCore = 0.5
 
 // coreSlots bounds the goroutines that transcode at the same time, in FIFO order. More of them than
 // processors would delay the pollers and the replica's loops, which pass through the same run queue.
-type coreSlots chan struct{}
+type coreSlots struct {
+	mutex sync.Mutex
+	// Each signal of grants passes a slot to one waiter.
+	grants                                sync.Cond
+	slotCount, freeSlotCount, waiterCount int
+}
 
-func (s coreSlots) acquireSlot() { s <- struct{}{} }
+func newCoreSlots(coreCount int) *coreSlots {
+	s := &coreSlots{slotCount: max(int(slotsPerCore*float64(coreCount)), 1)}
+	s.freeSlotCount, s.grants.L = s.slotCount, &s.mutex
+	return s
+}
 
-func (s coreSlots) releaseSlot() { <-s }
+func (s *coreSlots) countDisabledSlots() int {
+	return cores.CountDisabledSlots(s.slotCount, slotsPerCore, 1)
+}
+
+func (s *coreSlots) acquireSlot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.freeSlotCount > s.countDisabledSlots() {
+		s.freeSlotCount--
+	} else {
+		s.waiterCount++
+		s.grants.Wait()
+	}
+}
+
+func (s *coreSlots) releaseSlot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.waiterCount == 0 || s.freeSlotCount < s.countDisabledSlots() {
+		s.freeSlotCount++
+	} else {
+		s.waiterCount--
+		s.grants.Signal()
+	}
+}
 
 // runWithoutSlot lets the holder of a slot block in wait.
-func (s coreSlots) runWithoutSlot(wait func() error) error {
+func (s *coreSlots) runWithoutSlot(wait func() error) error {
 	s.releaseSlot()
 	defer s.acquireSlot()
 	return wait()
@@ -20,7 +60,7 @@ func (s coreSlots) runWithoutSlot(wait func() error) error {
 // yieldingWriter is for the holder of a slot, which it releases during each write.
 type yieldingWriter struct {
 	writer io.Writer
-	slots  coreSlots
+	slots  *coreSlots
 }
 
 func (w yieldingWriter) Write(data []byte) (byteCount int, err error) {

@@ -33,8 +33,7 @@ var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, coreCount int, checkReady ReadinessCheck) {
-	slots := make(coreSlots, max(coreCount/2, 1))
-	dataConn := transcodingConn{conn, outputBudget, slots}
+	dataConn := transcodingConn{conn, outputBudget, newCoreSlots(coreCount)}
 	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn), chunkPool: budget.New(outputBudget.GetLimitBytes() / chunkPoolDivisor)}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {

@@ -28,7 +28,7 @@ type writerKey struct{}
 type transcodingConn struct {
 	grpc.ClientConnInterface
 	outputBudget *budget.Budget
-	slots        coreSlots
+	slots        *coreSlots
 }
 
 func (c transcodingConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
@@ -43,7 +43,7 @@ func (c transcodingConn) newReceiver(ctx context.Context, response proto.Message
 
 // unaryReceiver implements grpcbridge.RawResponse.
 type unaryReceiver struct {
-	slots  coreSlots
+	slots  *coreSlots
 	memory *budget.Reservation
 	writer *messageWriter
 	// response gives only the type, unless decodesSmallResponse.

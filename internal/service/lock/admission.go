@@ -13,12 +13,14 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 	"quorate/internal/transport/rpc"
 )
 
 const (
 	// Each request in progress keeps goroutines runnable, which delay consensus and lease renewals (journal/lock-burst.md).
 	slotsPerCore = 64
+	minSlotCount = 2 * slotsPerCore
 	// maxSlotWait is the wait for a slot after which a new call is refused, and a stall is reported to any other.
 	maxSlotWait = writeTimeout
 	// minStallTime is the shortest wait without any answer that counts as a stall.
@@ -73,6 +75,11 @@ func newRequestLimiter(slotCount int) *requestLimiter {
 	return &requestLimiter{slotCount: slotCount, freeSlotCount: slotCount, backlogs: map[uint64]*clientBacklog{}}
 }
 
+// countDisabledSlots returns the number of slots that stay free under the current CPU quota.
+func (l *requestLimiter) countDisabledSlots() int {
+	return cores.CountDisabledSlots(l.slotCount, slotsPerCore, minSlotCount)
+}
+
 // IsOverloaded implements rpc.CallLimit.
 func (l *requestLimiter) IsOverloaded() bool {
 	endTime := l.overloadEndTime.Load()
@@ -93,7 +100,8 @@ func (l *requestLimiter) ShouldRefuseCall(connectionID uint64) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isRefused := l.waitingCount >= l.slotCount || l.waitingCount >= l.slotCount/4 && l.backlogs[connectionID] != nil
+	slotCount := l.slotCount - l.countDisabledSlots()
+	isRefused := l.waitingCount >= slotCount || l.waitingCount >= slotCount/4 && l.backlogs[connectionID] != nil
 	if isRefused {
 		l.extendOverload()
 	}
@@ -107,7 +115,7 @@ func (l *requestLimiter) acquireSlot(ctx context.Context, class requestClass) er
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	l.mutex.Lock()
-	if l.freeSlotCount > 0 {
+	if l.freeSlotCount > l.countDisabledSlots() {
 		l.freeSlotCount, l.timeoutCount = l.freeSlotCount-1, 0
 		l.mutex.Unlock()
 		return nil
@@ -145,7 +153,7 @@ func (l *requestLimiter) acquireSlot(ctx context.Context, class requestClass) er
 			err = errSlotsStalled
 		case class.isRefusable:
 			err = rpctypes.ErrGRPCRequestTooManyRequests
-			if l.timeoutCount++; l.timeoutCount >= l.slotCount {
+			if l.timeoutCount++; l.timeoutCount >= l.slotCount-l.countDisabledSlots() {
 				l.extendOverload()
 			}
 		}
@@ -191,7 +199,7 @@ func (l *requestLimiter) releaseSlot(isAnswered bool) {
 	if isAnswered {
 		l.answeredCount++
 	}
-	if l.rotation.Len() == 0 {
+	if l.rotation.Len() == 0 || l.freeSlotCount < l.countDisabledSlots() {
 		l.freeSlotCount++
 		return
 	}

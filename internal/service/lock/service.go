@@ -70,7 +70,7 @@ type Service struct {
 // issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
 // If it is nil, conn must also reach wire.WithdrawKeyMethod.
 func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget, issueCleanupToken func() string) *Service {
-	limited := limitedConn{conn, newRequestLimiter(slotsPerCore * max(cores.GetCount(), 2))}
+	limited := limitedConn{conn, newRequestLimiter(max(slotsPerCore*cores.GetCount(), minSlotCount))}
 	s := &Service{
 		conn: limited, kv: etcdserverpb.NewKVClient(limited), watch: etcdserverpb.NewWatchClient(limited),
 		outputBudget: outputBudget, issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
@@ -39,8 +40,9 @@ var errClientClosed = errors.New("the client closed the connection while its TLS
 // Unbounded, those goroutines take the processors and the CPU quota from consensus (journal/handshake-burst.md).
 // A handshake holds no core while it waits for its client.
 type handshakeQueue struct {
-	slots    chan struct{}
-	eviction rate.Sometimes
+	slots     chan struct{}
+	eviction  rate.Sometimes
+	coreCount int
 
 	mutex         sync.Mutex
 	pending       map[*handshake]struct{}
@@ -59,8 +61,13 @@ func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
 func newBoundedHandshakeQueue(maxPendingCount, coreCount int) *handshakeQueue {
 	return &handshakeQueue{
 		slots: make(chan struct{}, maxPendingCount), eviction: rate.Sometimes{Interval: evictionInterval},
-		pending: map[*handshake]struct{}{}, freeCoreCount: coreCount,
+		pending: map[*handshake]struct{}{}, coreCount: coreCount, freeCoreCount: coreCount,
 	}
+}
+
+// countDisabledCores leaves the handshakes half of the cores of a CPU quota.
+func (q *handshakeQueue) countDisabledCores() int {
+	return cores.CountDisabledSlots(q.coreCount, 0.5, 1)
 }
 
 func (q *handshakeQueue) isEmpty() bool { return len(q.slots) == 0 }
@@ -159,7 +166,7 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 	defer q.mutex.Unlock()
 	h.clientDelay, h.waitStartTime = h.clientDelay+clock.ReadMonotonic()-h.waitStartTime, 0
 	switch {
-	case q.freeCoreCount > 0:
+	case q.freeCoreCount > q.countDisabledCores():
 		q.freeCoreCount, h.coreGrantTime = q.freeCoreCount-1, clock.ReadMonotonic()
 		return nil, nil
 	case h.hasReplied:
@@ -195,7 +202,7 @@ func (q *handshakeQueue) assignCoreLocked() {
 	if q.prefersStarted = !q.prefersStarted; waiters.Len() == 0 || (q.prefersStarted && q.startedWaiters.Len() > 0) {
 		waiters = &q.startedWaiters
 	}
-	if waiters.Len() == 0 {
+	if waiters.Len() == 0 || q.freeCoreCount < q.countDisabledCores() {
 		q.freeCoreCount++
 		return
 	}
