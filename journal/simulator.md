@@ -63,3 +63,13 @@ A lease query crashed a replica after a large delete and a compaction, and the s
 and its hash after every step completed each pending delete. Queries and saves now run as coroutines between the steps, and one seed in 32 uses slabs of 1 KiB.
 One seed in 8 made the 2,000 seeds take about a third more CPU time. Writing the checker showed a second fault: the list of leased keys took a large lease's keys at a later revision than their values.
 One of 20,000 further seeds found a third. A disk error during an interrupted save counted as the interruption, and the replica then stopped with a misleading error.
+
+## Liveness reports beyond the first 2,000 seeds
+
+14,200 seeds with the [streamed replay](restart-memory.md) forced at every start gave no safety violation, and three of liveness. Their causes are in the simulator's model, which is unchanged, so a long run can report them.
+
+| Seed | Also without that replay | Cause |
+|---|---|---|
+| 6291 | Yes | A member starts 14 s after the faults have ended, and catches up through a window of 1,000 bytes with reordering. All serve after 35 s, and the limit is 30 |
+| 7948 | Yes | The frames that a link of 5,000 bytes a second had queued keep their delivery times, until 27 s after the faults. All serve after 36 s |
+| 6598 | No | A leader stops with only its first entry saved, and another of the three voters then returns to an empty disk. The cluster waits for the operator, as with any majority of empty disks, but the fault model counts that entry as a saved log |
