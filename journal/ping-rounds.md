@@ -43,7 +43,7 @@ One run each, with real processes and a round trip of 200 ms:
 | Their median | 208 ms | 621 ms | 446 ms |
 | Refused of the same in 0.4 s | 0 | 428 | 256 |
 
-The small proxy's test then passed, so its values grew from 60 to 240 KB.
+The small proxy's test then passed, so its values grew from 60 to 240 KB. The margin at 60 KB is too small for an ordinary test: 10 of 10 runs passed on four cores, but only 9 of 10 with the race detector.
 
 **Cost.** A slow connection's first write no longer sees a cancellation that arrives during the second round trip. Its later writes never did.
 
@@ -51,6 +51,15 @@ The small proxy's test then passed, so its values grew from 60 to 240 KB.
 from the kernel's round trip or from PINGs at the handshake. A near client that was busy or congested at that time would then lose the order of its first write, so neither was built.
 
 **Tests.** `TestFirstWritesOfDistantClientAreNotRefused`, `TestHeldRequestsAreExemptFromClientLimit`, `TestFirstWriteOfDistantClientNeedsUnderThreeRoundTrips`, `TestTimedOutWriteMarksConnectionAsSlow`.
+
+## A crash from that fix
+
+A tester (a model) that wrote none of the code crashed a proxy with one distant client's 5,000 puts a second, before any release.
+The end of a stream took its time from the `FlushQueue`, which is nil when the writer ends a response that has waited for flow control.
+It now reads the clock, and only for a connection's last stream. The tester's 15,000 puts then succeeded.
+Every other function on that path only passes the queue to `scheduleFlushLocked`, which accepts nil.
+
+**Test.** `TestBlockedResponseEndsDuringConfirmation`.
 
 ## A failed attempt at the order of slow connections
 

@@ -260,6 +260,7 @@ func (server *Server) encodeFailure(err error) *encodedFailure {
 }
 
 // endResponseLocked follows the last pending byte of s. It may recycle s.
+// flushQueue is nil during a write, so this function and its callees may only pass it to scheduleFlushLocked.
 func (c *connection) endResponseLocked(flushQueue *FlushQueue, s *stream) {
 	switch {
 	case !s.isPlainHTTP:

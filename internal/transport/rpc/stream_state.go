@@ -109,7 +109,7 @@ func (c *connection) addStreamLocked(s *stream) {
 	}
 }
 
-// unlinkStreamLocked closes s without scheduling a callback.
+// unlinkStreamLocked closes s without scheduling a callback. flushQueue may be nil, as for scheduleFlushLocked.
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	c.streams.RemoveStream(s.id)
 	c.releaseStreamLocked()
@@ -123,7 +123,7 @@ func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	}
 }
 
-// removeStreamLocked closes s and schedules its last callback, with err. It may recycle s.
+// removeStreamLocked closes s and schedules its last callback, with err. It may recycle s. flushQueue may be nil.
 func (c *connection) removeStreamLocked(flushQueue *FlushQueue, s *stream, err error) {
 	c.unlinkStreamLocked(flushQueue, s)
 	switch {
