@@ -39,6 +39,7 @@ A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownI
 
 **A change on a frozen upstream** held the later ones for up to 15 s, if it was sent before the proxy had left that upstream. A read barrier, which can move, now precedes each change.
 With real processes, two role changes right after a freeze succeeded in 0.5 s. Before, they took 14 s and the first failed. It costs each change one barrier (`TestChangeAvoidsFrozenUpstream`).
+Without a quorum the barrier fails after 5 s, as a read does. Its repetitions through a rack proxy would take 20 s (`TestChangeThroughRackProxyFailsPromptlyWithoutQuorum`).
 
 **Still open.** An unnumbered change whose upstream connection ends can still arrive later.
 A change whose upstream freezes between that barrier and the response holds the later ones until the keepalive ends its connection: `TestKnownIssueUpstreamThatFreezesDuringChangeDelaysLaterChanges`.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -38,4 +40,21 @@ func TestKnownIssueUpstreamThatFreezesDuringChangeDelaysLaterChanges(t *testing.
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	testutil.RequireResult(pb.NewAuthClient(conn).RoleAdd(ctx, &pb.AuthRoleAddRequest{Name: "second"}))(t)
+}
+
+// The read barrier that precedes a change must fail after an outage of 5 s, as a read does. Its repetitions would take 20 s.
+func TestChangeThroughRackProxyFailsPromptlyWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
+	client := pb.NewAuthClient(dialWithoutRetries(t, c.StartProxyTo([]string{c.StartProxy().ClientAddress}).ClientAddress))
+	leader := c.WaitForLeader()
+	c.ListReplicasExcept(leader)[0].Kill()
+	leader.Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	for _, name := range []string{"first", "second"} {
+		if _, err := client.UserDelete(ctx, &pb.AuthUserDeleteRequest{Name: name}); status.Code(err) != codes.Unavailable {
+			t.Fatalf("UserDelete of %q returned %v, expected Unavailable", name, err)
+		}
+	}
 }
