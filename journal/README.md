@@ -228,6 +228,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |
 | [canceled-write](canceled-write.md) | A write committed after its client's deadline |
+| [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
 | [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |

@@ -50,6 +50,22 @@ const (
 	FeedResume
 )
 
+// TokenProof is a replica's signature that a token was accepted for a subscription. With it, every replica accepts that
+// token for further subscriptions even after its expiry, but not after its revocation. The zero value is no proof.
+type TokenProof [16]byte
+
+func (p *TokenProof) appendField(buffer []byte, number protowire.Number) []byte {
+	if *p == (TokenProof{}) {
+		return buffer
+	}
+	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), p[:])
+}
+
+func decodeTokenProof(field []byte) (proof TokenProof) {
+	copy(proof[:], field)
+	return proof
+}
+
 // FeedRequest is a message from a proxy.
 type FeedRequest struct {
 	Kind           FeedRequestKind
@@ -60,6 +76,7 @@ type FeedRequest struct {
 	NeedsBarrier    bool
 	// IsKnownCaller accepts an expired Token if it has other subscriptions on the feed.
 	IsKnownCaller bool
+	TokenProof    TokenProof
 
 	FetchID                                            int64
 	From                                               kv.Position
@@ -78,13 +95,13 @@ func (r *FeedRequest) Append(buffer []byte) []byte {
 	if r.AllowsGaps {
 		buffer = append(protowire.AppendTag(buffer, 16, protowire.VarintType), 1)
 	}
-	return AppendBool(AppendBool(buffer, 14, r.IsMeasurement), 15, r.IsBulk)
+	return r.TokenProof.appendField(AppendBool(AppendBool(buffer, 14, r.IsMeasurement), 15, r.IsBulk), 17)
 }
 
-// flatMessage holds the last value of each field with a number up to 16.
+// flatMessage holds the last value of each field with a number up to 17.
 type flatMessage struct {
-	integers [17]int64
-	strings  [17][]byte
+	integers [18]int64
+	strings  [18][]byte
 }
 
 func (m *flatMessage) decodeFields(message []byte) error {
@@ -111,7 +128,7 @@ func (r *FeedRequest) Decode(message []byte) error {
 		NeedsBarrier: m.integers[7] != 0, IsKnownCaller: m.integers[8] != 0,
 		FetchID: m.integers[9], From: kv.Position{Revision: m.integers[10], EventIndex: m.integers[11]},
 		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0, IsBulk: m.integers[15] != 0,
-		AllowsGaps: m.integers[16] != 0,
+		AllowsGaps: m.integers[16] != 0, TokenProof: decodeTokenProof(m.strings[17]),
 	}
 	if r.Kind == FeedFetch && (r.FetchID == 0 || r.From.Revision <= 0 || r.From.EventIndex < 0) {
 		return ErrMalformed
@@ -124,7 +141,8 @@ type FeedReply struct {
 	// Revision and CompactRevision are a replica's, after the read barrier if one was requested.
 	Revision, CompactRevision int64
 	// Refusal is a watch's cancel_reason, or empty.
-	Refusal string
+	Refusal    string
+	TokenProof TokenProof
 }
 
 // FeedGap is a range in etcd's convention.
@@ -167,7 +185,8 @@ func (r *FeedResponse) AppendPrefix(buffer []byte) []byte {
 	}
 	for _, reply := range r.Replies {
 		nested, offset := BeginMessage(buffer, 4)
-		buffer = EndMessage(AppendBytes(AppendInt(AppendInt(nested, 1, reply.Revision), 2, reply.CompactRevision), 3, []byte(reply.Refusal)), offset)
+		nested = AppendBytes(AppendInt(AppendInt(nested, 1, reply.Revision), 2, reply.CompactRevision), 3, []byte(reply.Refusal))
+		buffer = EndMessage(reply.TokenProof.appendField(nested, 4), offset)
 	}
 	for _, gap := range r.Gaps {
 		nested, offset := BeginMessage(buffer, 5)
@@ -191,7 +210,7 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 		case 4<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(reader.Bytes)
-			r.Replies = append(r.Replies, FeedReply{Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3])})
+			r.Replies = append(r.Replies, FeedReply{Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3]), TokenProof: decodeTokenProof(m.strings[4])})
 		case 5<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(bytes.Clone(reader.Bytes))

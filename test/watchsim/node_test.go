@@ -88,10 +88,10 @@ func (r *replica) installSnapshot() {
 }
 
 func (r *replica) OpenSession(info rpc.CallInfo) watch.Session {
-	return r.OpenTokenSession(info, info.GetMetadata(tokenKey))
+	return r.OpenTokenSession(info, info.GetMetadata(tokenKey), wire.TokenProof{})
 }
 
-func (r *replica) OpenTokenSession(_ rpc.CallInfo, token string) watch.Session {
+func (r *replica) OpenTokenSession(_ rpc.CallInfo, token string, _ wire.TokenProof) watch.Session {
 	return &session{replica: r, token: token}
 }
 
@@ -138,7 +138,8 @@ func (s *session) CheckAccess(selector *watch.Selector) error {
 	return nil
 }
 
-func (*session) ReleaseGrant(*rpc.FlushQueue) {}
+func (*session) GetTokenProof() wire.TokenProof { return wire.TokenProof{} }
+func (*session) ReleaseGrant(*rpc.FlushQueue)   {}
 
 // proxy is a feed.Upstream.
 type proxy struct {

@@ -29,16 +29,17 @@ type session struct {
 	// info is nil for the subscriber of a feed, whose token is fixed.
 	info  rpc.CallInfo
 	token string
-	// wasAuthorized is guarded by Client.mutex.
+	// wasAuthorized and tokenProof are guarded by Client.mutex.
 	wasAuthorized bool
+	tokenProof    wire.TokenProof
 }
 
 // OpenSession implements watch.Backend.
 func (c *Client) OpenSession(info rpc.CallInfo) watch.Session { return &session{client: c, info: info} }
 
 // OpenTokenSession implements watch.Backend.
-func (c *Client) OpenTokenSession(_ rpc.CallInfo, token string) watch.Session {
-	return &session{client: c, token: token}
+func (c *Client) OpenTokenSession(_ rpc.CallInfo, token string, proof wire.TokenProof) watch.Session {
+	return &session{client: c, token: token, tokenProof: proof}
 }
 
 func (s *session) getToken() string {
@@ -166,7 +167,7 @@ func (c *Client) sendGrantRequest(flushQueue *rpc.FlushQueue, request *grantRequ
 		return
 	}
 	c.isLargeRequestSent = c.isLargeRequestSent || request.isLarge()
-	c.sendSubscribe(flushQueue, c.acquireSubscription(subscriptionKey{request.selector, request.session.getToken()}), request)
+	c.sendSubscribe(flushQueue, c.acquireSubscription(subscriptionKey{request.selector, request.session.getToken()}), request.session.tokenProof, request)
 }
 
 func (c *Client) sendUnsentRequests(flushQueue *rpc.FlushQueue) {
@@ -178,9 +179,9 @@ func (c *Client) sendUnsentRequests(flushQueue *rpc.FlushQueue) {
 }
 
 // sendSubscribe takes over one reference to sent.
-func (c *Client) sendSubscribe(flushQueue *rpc.FlushQueue, sent *subscription, request *grantRequest) {
+func (c *Client) sendSubscribe(flushQueue *rpc.FlushQueue, sent *subscription, proof wire.TokenProof, request *grantRequest) {
 	message := wire.FeedRequest{
-		Kind: wire.FeedSubscribe, SubscriptionID: sent.id, Token: sent.token,
+		Kind: wire.FeedSubscribe, SubscriptionID: sent.id, Token: sent.token, TokenProof: proof,
 		Key: sent.selector.Key, End: sent.selector.End, HasPrevious: sent.selector.HasPrevious,
 		// The first reply of a connection reveals a cluster that was replaced.
 		NeedsBarrier:  !c.connection.hasSubscribed || (request != nil && request.needsBarrier),
@@ -282,6 +283,7 @@ func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, 
 		c.sendGrantRequest(flushQueue, request)
 	default:
 		c.pendingCount--
+		request.session.tokenProof = cmp.Or(reply.TokenProof, request.session.tokenProof)
 		g := c.addGrant(request.session, sent.subscription, firstRevision)
 		request.done(flushQueue, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
 	}
@@ -342,6 +344,13 @@ func (g *grant) CheckAccess(*watch.Selector) error {
 		return watch.ErrPermissionsChanged
 	}
 	return nil
+}
+
+func (g *grant) GetTokenProof() wire.TokenProof {
+	c := g.session.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return g.session.tokenProof
 }
 
 func (g *grant) ReleaseGrant(flushQueue *rpc.FlushQueue) {

@@ -27,7 +27,7 @@ func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
 		if g.subscription.referenceCount == 1 {
 			g.subscription.referenceCount++
-			c.sendSubscribe(flushQueue, g.subscription, nil)
+			c.sendSubscribe(flushQueue, g.subscription, g.session.tokenProof, nil)
 		}
 	}
 	if n.unsentGrants = n.unsentGrants[grantCount:]; len(n.unsentGrants) > 0 {

@@ -87,8 +87,9 @@ func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
 }
 
 // OpenTokenSession gives the subscriber no identity from the certificate of feed, because a proxy does not lend it.
-func (s *watchService) OpenTokenSession(feed rpc.CallInfo, token string) watch.Session {
-	return s.OpenSession(&batchrpc.Caller{Token: token, Connection: feed})
+func (s *watchService) OpenTokenSession(feed rpc.CallInfo, token string, proof wire.TokenProof) watch.Session {
+	caller := &batchrpc.Caller{Token: token, Connection: feed}
+	return &watchSession{backend: s.backend, info: caller, origin: caller, presentedProof: proof}
 }
 
 // watchSession is a watch.Session, and the watch.Grant of all its watches.
@@ -98,7 +99,8 @@ type watchSession struct {
 	info     rpc.CallInfo
 	identity auth.Identity
 	// origin is the initial info, whose connection is checked with every grant.
-	origin rpc.CallInfo
+	origin         rpc.CallInfo
+	presentedProof wire.TokenProof
 }
 
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
@@ -138,7 +140,7 @@ func (s *watchSession) authorizeRange(selector *watch.Selector) error {
 		return err
 	}
 	if s.info != nil {
-		identity, err := s.backend.confirmCaller(s.info)
+		identity, err := s.confirmCaller()
 		if err != nil {
 			return err
 		}
@@ -147,6 +149,27 @@ func (s *watchSession) authorizeRange(selector *watch.Selector) error {
 		}
 	}
 	return s.backend.authorizeRead(s.identity, []byte(selector.Key), []byte(selector.End))
+}
+
+// confirmCaller also accepts an expired token with its proof. It leaves the revocation of that token to authorizeRead.
+func (s *watchSession) confirmCaller() (auth.Identity, error) {
+	identity, err := s.backend.confirmCaller(s.info)
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		if state, token := s.backend.machine.GetAuthState(), getToken(s.info); state.VerifyTokenProof(s.presentedProof, token) {
+			if claims, isValid := s.backend.tokens.VerifyToken(state, token); isValid {
+				return claims.Identity, nil
+			}
+		}
+	}
+	return identity, err
+}
+
+// GetTokenProof returns none for the token of a certificate, whose holder must show that it still has the key.
+func (s *watchSession) GetTokenProof() wire.TokenProof {
+	if s.info != nil || s.identity.Certificate != nil {
+		return wire.TokenProof{}
+	}
+	return s.backend.machine.GetAuthState().SignTokenProof(getToken(s.origin))
 }
 
 func (*watchSession) ReleaseGrant(*rpc.FlushQueue) {}

@@ -24,8 +24,8 @@ import (
 type Backend interface {
 	// OpenSession returns the Session of a Watch stream's caller.
 	OpenSession(info rpc.CallInfo) Session
-	// OpenTokenSession returns the Session of a subscriber of the call feed, whose only credential is token.
-	OpenTokenSession(feed rpc.CallInfo, token string) Session
+	// OpenTokenSession returns the Session of a subscriber of the call feed, whose only credentials are token and proof.
+	OpenTokenSession(feed rpc.CallInfo, token string, proof wire.TokenProof) Session
 	// CheckAvailability returns the error with which to refuse or end a stream, or nil.
 	CheckAvailability(info rpc.CallInfo) error
 	// GetHeader returns the response header. The Hub sets its revision.
@@ -59,6 +59,8 @@ type Approval struct {
 type Grant interface {
 	// CheckAccess returns an error, as in Approval.Err, unless the caller may read the range now.
 	CheckAccess(selector *Selector) error
+	// GetTokenProof may be called only after CheckAccess has returned nil.
+	GetTokenProof() wire.TokenProof
 	ReleaseGrant(flushQueue *rpc.FlushQueue)
 }
 

@@ -68,7 +68,8 @@ func (f *feed) handleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	r := &request{id: decoded.SubscriptionID}
 	switch decoded.Kind {
 	case wire.FeedSubscribe:
-		r.kind, r.token, r.needsBarrier, r.isKnownCaller = createRequest, decoded.Token, decoded.NeedsBarrier, decoded.IsKnownCaller
+		r.kind, r.needsBarrier, r.isKnownCaller = createRequest, decoded.NeedsBarrier, decoded.IsKnownCaller
+		r.token, r.tokenProof = decoded.Token, decoded.TokenProof
 		r.selector = Selector{Key: decoded.Key, End: decoded.End, HasPrevious: decoded.HasPrevious}
 		r.approval.Err = r.selector.normalizeRange()
 	case wire.FeedUnsubscribe:
@@ -105,7 +106,7 @@ func (f *feed) findSession(r *request) Session {
 	if caller, isKnown := f.callers[r.token]; isKnown && r.isKnownCaller {
 		return caller.session
 	}
-	return f.stream.shard.hub.backend.OpenTokenSession(f.stream.transport, r.token)
+	return f.stream.shard.hub.backend.OpenTokenSession(f.stream.transport, r.token, r.tokenProof)
 }
 
 func (f *feed) answerRequest(r *request) {
@@ -130,6 +131,10 @@ func (f *feed) answerSubscribe(r *request) {
 	if err == nil && !isRepeated {
 		err = s.shard.hub.limiter.acquireWatches(s, getWatchWeight(&r.selector, r.token))
 	}
+	var proof wire.TokenProof
+	if err == nil {
+		proof = r.approval.Grant.GetTokenProof()
+	}
 	if err == nil && !isRepeated {
 		f.addSubscription(r)
 	} else {
@@ -140,7 +145,7 @@ func (f *feed) answerSubscribe(r *request) {
 		s.finishStream(err)
 		return
 	}
-	f.update.Replies = append(f.update.Replies, wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal)})
+	f.update.Replies = append(f.update.Replies, wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal), TokenProof: proof})
 	f.markDirty()
 }
 

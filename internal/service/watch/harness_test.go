@@ -47,15 +47,16 @@ func newHarness(t testing.TB, options Options) *harness {
 	return h
 }
 
-func (h *harness) OpenSession(rpc.CallInfo) Session              { return h }
-func (h *harness) OpenTokenSession(rpc.CallInfo, string) Session { return h }
-func (h *harness) GetHeader() wire.Header                        { return wire.Header{} }
-func (h *harness) GetPermissionVersion() uint64                  { return h.permissionVersion }
-func (h *harness) OpenReader() Reader                            { return h.hub.OpenStoreReader(h.store) }
-func (h *harness) CheckAvailability(rpc.CallInfo) error          { return h.availabilityError }
-func (h *harness) ReleaseGrant(*rpc.FlushQueue)                  {}
-func (h *harness) GetTime() time.Duration                        { return h.now }
-func (h *harness) GetExecutor(*rpc.FlushQueue) Executor          { return h }
+func (h *harness) OpenSession(rpc.CallInfo) Session                               { return h }
+func (h *harness) OpenTokenSession(rpc.CallInfo, string, wire.TokenProof) Session { return h }
+func (h *harness) GetHeader() wire.Header                                         { return wire.Header{} }
+func (h *harness) GetPermissionVersion() uint64                                   { return h.permissionVersion }
+func (h *harness) OpenReader() Reader                                             { return h.hub.OpenStoreReader(h.store) }
+func (h *harness) CheckAvailability(rpc.CallInfo) error                           { return h.availabilityError }
+func (h *harness) GetTokenProof() wire.TokenProof                                 { return wire.TokenProof{} }
+func (h *harness) ReleaseGrant(*rpc.FlushQueue)                                   {}
+func (h *harness) GetTime() time.Duration                                         { return h.now }
+func (h *harness) GetExecutor(*rpc.FlushQueue) Executor                           { return h }
 
 func (h *harness) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
 	done(flushQueue)

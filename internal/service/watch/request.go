@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/kv"
+	"quorate/internal/wire"
 )
 
 // Refusals with etcd's texts.
@@ -83,9 +84,10 @@ type request struct {
 	id            int64
 	selector      Selector
 	startRevision int64
-	// token and session identify the subscriber of a feed.
-	token   string
-	session Session
+	// token, tokenProof and session identify the subscriber of a feed.
+	token      string
+	tokenProof wire.TokenProof
+	session    Session
 
 	allowsFragments, needsNotices, needsBarrier, isKnownCaller bool
 
