@@ -22,6 +22,12 @@ The guard gets the credentials through its pipe. The session no longer revokes t
 
 **Cost.** Killing `lock` no longer frees such a lock: end the process, kill the guard too, or break the lock. The guard lists `/proc` five times a second, and reads only the entries that are new.
 
+## A reused group ID under `hidepid`
+
+A tester (a model) that wrote none of the code found that `lock` killed an unrelated group that had got the ID of an ended one between two scans, in 4 of 4 runs.
+With process 1 hidden, no unrelated process was classified, so none removed the ID. Now an unclassified process removes the group that has its ID.
+A group whose leader is hidden too, or exits before the next scan, cannot be told from the ended one. `TestLockCommandSparesGroupWithReusedIDAndHiddenAncestor` shows the fix.
+
 ## What remains
 
 If the lease expires or the lock is broken, the next holder starts whatever `lock` does, so it gives up on such a process after 10 s. If both processes are killed, nobody renews the lease, and a group that is younger than the last scan survives too.

@@ -65,6 +65,10 @@ func (d *descendantSet) scanProcesses() {
 			}
 		}
 	}
+	// Under hidepid, unrelated processes never get a record. One that has the ID of a known group proves that the group has ended.
+	for processID := range newStats {
+		delete(d.groupIDs, processID)
+	}
 	d.processes = records
 	d.updateGroups()
 }

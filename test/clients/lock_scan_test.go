@@ -23,17 +23,36 @@ func startPrefixedLock(t *testing.T, script string, prefix ...string) *cluster.P
 	return holder
 }
 
+// reuseScript runs its arguments, and starts an unrelated process when they write to the FIFO.
+const reuseScript = `cd "$0"; mkfifo ended; "$@" & holder=$!
+	read line <ended; echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 90 &
+	wait $holder; kill $!; wait $!; echo "exit code $?"`
+
 func TestLockCommandSparesProcessWithReusedID(t *testing.T) {
 	t.Parallel()
 	// Both processes get the ID 5001, unless a new thread takes it.
 	const command = `echo 5000 >/proc/sys/kernel/ns_last_pid; sleep 1; echo >ended; sleep 1`
-	const launcher = `cd "$0"; mkfifo ended; "$@" & holder=$!
-		read line <ended; echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 90 &
-		wait $holder; kill $!; wait $!; echo "exit code $?"`
-	holder := startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", launcher, t.TempDir())
+	holder := startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", reuseScript, t.TempDir())
+	requireExitBySIGTERM(t, holder)
+}
+
+func requireExitBySIGTERM(t *testing.T, holder *cluster.Process) {
+	t.Helper()
 	if holder.WaitForExit(); !strings.Contains(holder.ReadLog(), "exit code 143") {
 		t.Fatalf("the output is %q, expected that the unrelated process lasts until its SIGTERM", holder.ReadLog())
 	}
+}
+
+func TestLockCommandSparesGroupWithReusedIDAndHiddenAncestor(t *testing.T) {
+	t.Parallel()
+	// Both groups get the ID 5001, unless a new thread takes it.
+	const command = `echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 1.1; echo >ended; sleep 1`
+	// Process 1 keeps the user root, so /proc hides it.
+	const ancestor = `mount -t proc -o hidepid=2 proc /proc &&
+		setpriv --reuid 65533 --regid 65533 --clear-groups --inh-caps $0 --ambient-caps $0 "$@"; exit`
+	holder := startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount",
+		"sh", "-c", ancestor, "+sys_admin,+dac_override", "sh", "-c", reuseScript, t.TempDir())
+	requireExitBySIGTERM(t, holder)
 }
 
 func TestGuardKillsMoreGroupsThanItHasDescriptors(t *testing.T) {
