@@ -84,6 +84,9 @@ Each figure is one or two runs on a shared machine, which was saturated in those
 
 **Tests.** rpc: `CongestionIsDetectedOnlyOnItsOwnLink`, `CongestionSparesIdleLinkAndCoversSharedOne`, `OnlyHeavyLossSharesCongestion`, `LargeMessagesDoNotHideSurgeOfSmallCalls`, `KnownIssueBusyLinkHidesCongestionInSameSubnet`.
 
+**A crash in the first version,** found by a tester (a model) that wrote none of the code. A `LeaseKeepAlive` stream that was refused, in a shutdown or at the stream limit, started probes on a connection without a group.
+Such a connection now counts in the server's group (rpc: `ServerSurvivesProbeAfterRefusedRenewalStream`).
+
 ## Latency jumps
 
 **Cause.** After a surge, a jump causes the same retransmissions as a long queue. Each connection then needed three round trips with a closed window to recognize its longer path.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"iter"
 	"net"
 	"net/netip"
@@ -100,7 +101,8 @@ func (l *linkCongestion) containsLink(narrower *linkCongestion) bool {
 
 // getLink returns the narrowest group of the connection that has enough members. Its events include those of the wider groups.
 func (c *connection) getLink() *linkCongestion {
-	l := c.linkState.hostLink
+	// hostLink is nil if the LeaseKeepAlive stream was refused.
+	l := cmp.Or(c.linkState.hostLink, &c.server.linkCongestion)
 	for l.wider != nil && l.connectionCount.Load() < minLinkConnectionCount {
 		l = l.wider
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	h2 "golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/listener"
@@ -95,4 +96,30 @@ func TestKnownIssueClosedCallWindowCanBlockClient(t *testing.T) {
 	if limit := peer.readStreamLimit(); limit < 2 {
 		t.Fatalf("the limit while a probe is overdue is %d, expected a stream beside that of the renewals", limit)
 	}
+}
+
+func TestServerSurvivesProbeAfterRefusedRenewalStream(t *testing.T) {
+	t.Parallel()
+	const callCount = 64
+	server := startRenewalService(t)
+	peer := newRawPeer(t, dialNetwork(t, "unix", server.address))
+	acknowledgment := encodeFrame(h2.FrameSettings, h2.FlagSettingsAck, 0, nil)
+	peer.readStreamLimit()
+	peer.writeFrames(acknowledgment, encodeCall(1, "/test/Hold", nil))
+	heldCall, shutdownErrors := receiveValue(t, server.heldCalls), make(chan error, 1)
+	go func() { shutdownErrors <- server.server.Shutdown(newTestContext(t)) }()
+	readFrameOfType[*h2.GoAwayFrame](peer)
+	frames := [][]byte{encodeHeadersFrame(3, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName)}
+	for index := range uint32(callCount) {
+		frames = append(frames, encodeHeadersFrame(5+2*index, "/test/Echo"))
+	}
+	peer.writeFrames(append(frames, acknowledgment)...)
+	for range frames {
+		peer.requireReset(h2.ErrCodeRefusedStream)
+	}
+	peer.waitForProcessing()
+	runAndFlush(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, nil) })
+	peer.requireStatus(codes.OK)
+	_ = peer.socket.Close()
+	testutil.RequireNoError(t, receiveValue(t, shutdownErrors))
 }
