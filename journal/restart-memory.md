@@ -23,7 +23,22 @@ In such a cgroup, with four writers, 2 of 6 starts were killed before the fix. A
 With that path forced, simulator seed 2400 reported a missing revision. The fault was the checker's: the start had applied and compacted revisions that no process had shown it.
 It now reads them during the start, and the same run passes. `TestSeedsWithStreamedReplay` and `TestStreamedReplayAppliesAndCompactsNewRevisions` cover the path.
 
-**Cost.** A log above that size is read twice, and the replica answers no peer until it has applied it. The uncommitted entries, and the intact part of a damaged log, are still loaded whole.
+**Cost.** A log above that size is read twice, and the replica answers no peer until it has applied it.
 
 **Tests.** `TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit`, `TestOpenAppliesLogAboveMaxRecoveredBytes`, `TestOpenDoesNotCopyEntriesBeforeSnapshot`, `TestReadRecoveredReturnsOmittedCommands`,
 `TestReadRecoveredAcceptsBatchWithTruncatedPadding`, `TestOpenDoesNotCopyUnusableEntriesOfDamagedLog` and `TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog`.
+
+## What remains
+
+The uncommitted entries, and the intact part of a damaged log, are still loaded whole. The repair writes that part again as one batch.
+One of three replicas wrote values of 100 KB with `--history-size=8MiB`, and then started with a limit of 128 MiB. The damage was in the fifth batch from the end. One run each:
+
+| Puts, and the limit under which they were written | Peak of the start |
+|---|---|
+| 1,000 under 128 MiB | 63 MiB |
+| 300 under 4 GiB | 114 MiB |
+| 500 under 4 GiB | **170 MiB** |
+| 1,000 under 4 GiB | **317 MiB**; 103 without the damage |
+
+No fix was tried. `TestKnownIssueRepairOfLongLogExceedsMemoryLimit` reaches 202 MiB, and passes with 100 if the damage is omitted.
+With the default history of 4 GiB of memory, the last row reached 141 to 144 MiB without any damage: the log then has no compaction, so the history itself is 100 MB.
