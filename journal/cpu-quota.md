@@ -22,6 +22,8 @@ If the quota is at most half of the cores at the start, the loops park and `GOMA
 At half a core and 30,000 requests/s, the median latency fell from 134 to 20 ms (one run each).
 
 **What remains.** A quota that the process cannot read, as on a cgroup above its namespace or in a hypervisor, has no effect on these limits.
+A tester (a model) that wrote none of the code measured the cost of one processor, at a quota of one core. Beside one client with wrong passwords, the median read took 44 ms instead of 1.1,
+and 31 to 119 ms beside large reads. The leader was replaced in 3 of 3 runs, and in none before.
 600 direct clients of replicas with 2.5% of a core kept their sessions at 4,500 requests/s. At 1.7%, where a renewal takes 0.8 s without any burst, 4.5 times the capacity [ended 25](direct-clients.md).
 Running one poller at a time, and counting its wait as input delay, did not help at 2.5%: the longest renewal took 4.1 instead of 4.9 s, and a third fewer calls succeeded.
 

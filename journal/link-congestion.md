@@ -85,9 +85,13 @@ Each figure is one or two runs on a shared machine, which was saturated in those
 **Tests.** rpc: `CongestionIsDetectedOnlyOnItsOwnLink`, `CongestionSparesIdleLinkAndCoversSharedOne`, `OnlyHeavyLossSharesCongestion`, `LargeMessagesDoNotHideSurgeOfSmallCalls`, `KnownIssueBusyLinkHidesCongestionInSameSubnet`.
 
 **A crash in the first version,** found by a tester (a model) that wrote none of the code. A `LeaseKeepAlive` stream that was refused, in a shutdown or at the stream limit, started probes on a connection without a group.
-Such a connection now counts in the server's group (rpc: `ServerSurvivesProbeAfterRefusedRenewalStream`).
+Such a connection now counts in the server's group, at the cost of a nil check (rpc: `ServerSurvivesProbeAfterRefusedRenewalStream`).
 
 ## Latency jumps
+
+**Found by** the first fix's runs without overload, above.
+
+**Symptom.** A latency spike of 3 s, 1 s after the load had started, made hundreds of calls time out.
 
 **Cause.** After a surge, a jump causes the same retransmissions as a long queue. Each connection then needed three round trips with a closed window to recognize its longer path.
 
@@ -99,7 +103,9 @@ A connection whose first probe took over 1.5 s no longer takes a constant delay 
 | 500 ms | 12 to 48 | 123 to 343 | 0 to 10 |
 | 700 ms | 0 to 1 | 713 to 2,236 | **45 to 72** |
 
-**Open.** Random loss of 15% after a surge still starts pacing: 1,680 of 3,600 calls timed out, against 3 on `0f4185e`.
+**Cost.** One comparison per connection at the start of a congestion. Its time was not measured.
+
+**Open.** The bold cell. Random loss of 15% after a surge still starts pacing: 1,680 of 3,600 calls timed out, against 3 on `0f4185e`.
 A lasting rise of 500 ms with 5% loss caused 2,541 to 2,799 timeouts, against 1,907 to 2,266 before and 2,570 on `0f4185e`. Behind a queue of 20 ms, 1 to 5 of 80 leases are lost, as before.
 
 **Failed attempt.** Ending the limits when a quarter of the lossy connections answer promptly left 1,586 timeouts. It also released a full link with a queue of 20 ms, which cost 14 leases.

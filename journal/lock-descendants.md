@@ -13,6 +13,8 @@
 | With 1,024 descriptors, 90 of 600 process groups ran beside the next holder | The groups' pipes left no descriptor for a scan | They leave 64 |
 | Under `hidepid=2`, a daemon that is not dumpable ran beside the next holder | `/proc` did not list it | A scan also reads the subreaper's list of children, which the daemon joins when its ancestors have ended |
 
+**Cost** of the last three fixes, which was not measured: a scan also reads one file for each thread of the subreaper, and each renewal of a pipe's owner takes six `fcntl` calls.
+
 ## A process that cannot be killed
 
 A descendant of another user gets no signal. The lock passed on beside it if `lock` was stopped or killed, and after an outage, although the lease had outlasted that: the session stopped renewing at 70% of the TTL, and then revoked the lease.

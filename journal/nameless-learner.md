@@ -19,6 +19,8 @@ drops it, and `MemberList` has no room for it. Removing every nameless learner: 
 
 ## Replacement by address or ID
 
+**Found** as a recorded limit of the fix above.
+
 **Symptom.** `member replace` with such a learner's address or ID printed a start command with that ID as the name, and the name no longer selected any member.
 
 **Cause.** The hash does not yield the name.

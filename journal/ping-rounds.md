@@ -59,6 +59,8 @@ The end of a stream took its time from the `FlushQueue`, which is nil when the w
 It now reads the clock, and only for a connection's last stream. The tester's 15,000 puts then succeeded.
 Every other function on that path only passes the queue to `scheduleFlushLocked`, which accepts nil.
 
+**Cost.** One clock read when a connection's last stream ends during a PING.
+
 **Test.** `TestBlockedResponseEndsDuringConfirmation`.
 
 ## A failed attempt at the order of slow connections

@@ -37,7 +37,7 @@ For a slow HTTP/2 connection, a proxy must choose. What it knows about the clien
 So that call must wait behind W1 until the client has answered, or W1 must wait for a gap in all calls, which a busy proxy never has, or the order is lost. The first lets one distant client delay all others by its round trips, and the second fails its writes.
 A Unix socket takes the first choice up to 1 s, and TCP up to 70 ms: `TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite`. Taking the second only for calls on the same keys [failed too](ping-rounds.md).
 
-**A change on a frozen upstream** held the later ones for up to 15 s, if it was sent before the proxy had left that upstream. A read barrier, which can move, now precedes each change.
+**A change on a frozen upstream** held the later ones for up to 15 s, if it was sent before the proxy had left that upstream. That was a recorded limit of sending them one at a time. A read barrier, which can move, now precedes each change.
 With real processes, two role changes right after a freeze succeeded in 0.5 s. Before, they took 14 s and the first failed. It costs each change one barrier (`TestChangeAvoidsFrozenUpstream`).
 Without a quorum the barrier fails after 5 s, as a read does. Its repetitions through a rack proxy would take 20 s (`TestChangeThroughRackProxyFailsPromptlyWithoutQuorum`).
 
