@@ -29,7 +29,7 @@ Up to a round trip of 20 ms, the first write takes two more round trips. It is s
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A default proxy refused first puts of one fast, distant client | They counted toward the client's 16 MiB, and each waited for PINGs of its own | Large ones have 16 MiB more (an exemption of all held writes disabled the limit for a connection's first burst, which `TestWritesThatProxyRefusesAreNotExecuted` showed), and all continue when the connection is measured |
+| A default proxy refused first puts of one fast, distant client | They counted toward the client's 16 MiB, and each waited for PINGs of its own | Those from 1 KiB have 16 MiB more (a threshold of 8 KiB refused 952 of a tester's 3,000 puts of 8,000 bytes; an exemption of all held writes disabled the limit for a connection's first burst, which `TestWritesThatProxyRefusesAreNotExecuted` showed), and all continue when the connection is measured |
 | A first write with a timeout below three round trips failed | It waited for the second ACK | If the first ACK took over 40 ms and the second is missing after 40 ms, the verdict is already certain |
 | With a timeout below two round trips, *every* write of an otherwise idle client failed | An ACK that arrived without an open stream did not count, so the connection never became slow | It counts if a stream was still open 10 ms after its PING |
 

@@ -34,3 +34,13 @@ func TestHeldRequestsAreExemptFromClientLimit(t *testing.T) {
 		t.Error("a held request exceeds its client's share of maxWaitingCost, expected a refusal")
 	}
 }
+
+func TestHeldRequestsOfFewKilobytesAreExemptFromClientLimit(t *testing.T) {
+	var queue Queue[int]
+	queue.Initialize(1 << 20)
+	for index := range 3000 {
+		if verdict := queue.AddRequest(1, &Request[int]{Cost: ComputeCost(8000), IsHeld: true}); verdict != Waiting {
+			t.Fatalf("the verdict of request %d is %v, expected %v", index, verdict, Waiting)
+		}
+	}
+}

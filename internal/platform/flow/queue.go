@@ -61,7 +61,7 @@ type client[Owner any] struct {
 	weight                    int
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
-	// exemptCost is the part of waitingCost that holds of large requests have caused, instead of the client's own excess. It is at most maxClientCost.
+	// exemptCost is the part of waitingCost that holds of requests with a Cost above 1 have caused, instead of the client's own excess. It is at most maxClientCost.
 	exemptCost int
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
 	finishTag         float64
@@ -148,7 +148,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c.waiting = append(c.waiting, r)
 	c.waitingCost += r.Cost
 	if q.waitingCost += r.Cost; r.IsHeld {
-		if q.heldCost += r.Cost; r.Cost > maxSmallCost {
+		if q.heldCost += r.Cost; r.Cost > 1 {
 			c.exemptCost = min(c.exemptCost+r.Cost, maxClientCost)
 		}
 	}
