@@ -122,3 +122,18 @@ func TestFeedAcceptsExpiredTokenOnlyWithItsProof(t *testing.T) {
 		}
 	}
 }
+
+// A Watch stream resolves its token only at its first creation.
+func TestKnownIssueUnusedWatchStreamDoesNotOutliveToken(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c, root := startWithShortTokenTTL(t)
+	client := c.NewClient()
+	token := testutil.RequireResult(client.Authenticate(newContext(t), "reader", "password"))(t).Token
+	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(metadata.AppendToOutgoingContext(newContext(t), "token", token)))(t)
+	waitForTokenExpiry(t, root)
+	testutil.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}))
+	if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
+		t.Errorf("the first watch of the stream was refused with %q, expected its creation", response.CancelReason)
+	}
+}
