@@ -17,3 +17,25 @@ There are now two windows. One has the reads of single keys, and the ranges of a
 **Open.** The rest of a response above 248 KiB uses no window.
 
 **Tests.** test/overload: `LargeReadsThroughProxiesKeepGoodputOnNarrowLink`; test/proxysim: `ScansDelayNoLargeReadOfLightClient`.
+
+## Idle windows filled the link
+
+**Found by** `LargeReadsThroughProxiesKeepGoodputOnNarrowLink`, which completed no read on contended cores, where its relay loses capacity.
+
+**Cause.** Each lane's idle window admitted 64 reads, whose responses filled the sockets for over 10 s. A cancellation cannot remove them from there.
+
+**Fix.** If a response needs 40 ms from its first byte, both lanes lose their unused credit for 4 s. A window that is used still grows.
+
+| Reads a second that succeed, of 120 | Before | After |
+|---|---|---|
+| 2 MB/s | 28 to 36 | 43 to 46 |
+| 1.4 MB/s | 0 to 1 | 28 to 30 |
+| 1 MB/s | 0 | 7 to 9 |
+| 0.7 MB/s | 0 | 15 |
+| 2 MB/s, eight tests at once beside 24 busy loops on four cores | 0 to 34; six below 10 | 5 to 39; **two below 10** |
+
+**Failed attempt.** Withholding the credit of reads that timed out shrank the windows 2 s too late, and changed nothing.
+
+**Cost.** After such a response, a burst of large reads needs more round trips, and a client's first separate range can wait for a scan. Neither was measured.
+
+**Test.** proxy: `SlowTransferRemovesIdleCreditOfSeparateReads`.

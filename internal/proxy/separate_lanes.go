@@ -11,6 +11,10 @@ import (
 // a slow response, so that the window also shrinks if all reads time out.
 const minSlowLatency = 500 * time.Millisecond
 
+// A response that needs minSlowTransferTime from its first byte shows a narrow link. The responses of an idle window
+// would fill that for seconds, and a cancellation cannot remove them from the sockets (journal/separate-read-window.md).
+const minSlowTransferTime = 40 * time.Millisecond
+
 // separateLanes limit the reads that travel in calls of their own. Their channels are unused. A scan can
 // hold its credit for seconds while the path has spare capacity, so the reads that need little time have a window of their own.
 type separateLanes struct {
@@ -33,6 +37,18 @@ func (s *separateLanes) selectLane(c *separateCall) *lane {
 		return s.prompt
 	}
 	return s.slow
+}
+
+// recordTransfer follows the first chunk of a response, whose first byte arrived at startTime. Both lanes share the link.
+func (s *separateLanes) recordTransfer(now, startTime time.Duration) {
+	if now-startTime < minSlowTransferTime {
+		return
+	}
+	for _, l := range [...]*lane{s.prompt, s.slow} {
+		l.mutex.Lock()
+		l.queue.LimitIdleWindow(now)
+		l.mutex.Unlock()
+	}
 }
 
 // recordResponse follows the whole response to c, its second chunk, or its cancellation after minSlowLatency.

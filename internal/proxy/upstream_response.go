@@ -39,6 +39,7 @@ type upstreamResponse struct {
 	prefix                   [messagePrefixBytes]byte
 	prefixBytes              int
 	totalBytes, missingBytes int
+	firstByteTime            time.Duration
 	// All chunks but the last are full.
 	chunks     []reactor.ByteQueue
 	firstChunk [1]reactor.ByteQueue
@@ -89,7 +90,7 @@ func (r *upstreamResponse) HandleData(flushQueue *rpc.FlushQueue, data []byte) {
 			return
 		}
 		r.totalBytes = int(binary.BigEndian.Uint32(r.prefix[1:]))
-		r.missingBytes, data = r.totalBytes, data[byteCount:]
+		r.missingBytes, r.firstByteTime, data = r.totalBytes, flushQueue.GetPollTime(), data[byteCount:]
 	}
 	for data = data[:min(len(data), r.missingBytes)]; len(data) > 0; {
 		if len(r.chunks) == 0 || r.chunks[len(r.chunks)-1].GetLength() == responseChunkBytes {
@@ -99,6 +100,9 @@ func (r *upstreamResponse) HandleData(flushQueue *rpc.FlushQueue, data []byte) {
 		byteCount := min(len(data), responseChunkBytes-chunk.GetLength())
 		chunk.AppendBytes(data[:byteCount])
 		r.missingBytes, data = r.missingBytes-byteCount, data[byteCount:]
+		if r.owner != nil && (r.missingBytes == 0 || chunk.GetLength() == responseChunkBytes) {
+			r.owner.proxy.separateReads.recordTransfer(flushQueue.GetPollTime(), r.firstByteTime)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func (d *drain) recordRound(now, baseLatency, latency time.Duration) {
 }
 
 // startIfDue lets a sender without a backlog keep its idle window, because it is not the cause of the queue.
-func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
+func (d *drain) startIfDue(now, latency time.Duration, idleSize float64, hasBacklog bool) {
 	if d.isActive() || (!d.isStanding && (!d.isBaseRaised || !hasBacklog)) {
 		return
 	}
@@ -57,7 +57,7 @@ func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
 		return
 	}
 	// After the ramp, the requests in flight need one more latency.
-	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, maxRampTime)+1, 0, 0, idleWindowSize
+	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, maxRampTime)+1, 0, 0, idleSize
 	if d.endTime = d.startTime + 3*d.rampTime + 2*maxClockError; hasBacklog {
 		d.minSize = minWindowSize / 2
 	}

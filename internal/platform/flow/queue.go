@@ -181,6 +181,15 @@ func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], respo
 	q.CancelRequest(r)
 }
 
+// LimitIdleWindow removes the unused credit of an idle window, until drainPeriod after the last call. A window that is used still grows.
+func (q *Queue[Owner]) LimitIdleWindow(now time.Duration) {
+	w := &q.window
+	if w.fullSize <= w.getIdleSize() {
+		w.fullSize = min(w.fullSize, float64(max(w.usedSize, q.inflightCost, minWindowSize)))
+	}
+	w.idleLimitEndTime = now + drainPeriod
+}
+
 // CancelRequest returns the credit of a started request that got no response.
 func (q *Queue[Owner]) CancelRequest(r *Request[Owner]) {
 	c := r.client

@@ -46,11 +46,24 @@ type window struct {
 	baseLatency, previousLatency, expectedLatency time.Duration
 	drain                                         drain
 	usualRate                                     usualRate
+	// idleLimitEndTime is the end of the latest LimitIdleWindow, or 0 after it.
+	idleLimitEndTime time.Duration
+}
+
+// getIdleSize returns the size that the window may have without being used.
+func (w *window) getIdleSize() float64 {
+	if w.idleLimitEndTime != 0 {
+		return minWindowSize
+	}
+	return idleWindowSize
 }
 
 func (w *window) updateSize(now time.Duration, hasBacklog, isOverloaded bool) {
+	if now >= w.idleLimitEndTime {
+		w.idleLimitEndTime = 0
+	}
 	if isOverloaded || now >= w.usualRate.expiryTime {
-		w.drain.startIfDue(now, w.previousLatency, hasBacklog)
+		w.drain.startIfDue(now, w.previousLatency, w.getIdleSize(), hasBacklog)
 	}
 	w.size = w.drain.limitSize(now, w.fullSize)
 }
@@ -89,7 +102,7 @@ func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess boo
 	}
 	ratio := float64(targetLatency) / float64(latency)
 	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
-	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)
+	maxSize := max(w.fullSize, w.getIdleSize(), 2*float64(w.answeredCost)*ratio)
 	idleLatency := w.baseLatency + unitDelay/8
 	if hasExcess && max(latency, w.previousLatency) >= idleLatency {
 		// Any growth is used at once, and a saturated process answers some requests quickly by chance.
@@ -102,7 +115,7 @@ func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess boo
 	case ratio < 1:
 	case usedSize < w.fullSize:
 		// The current rate must fit until the latency reaches its target, so that a short stall leaves no backlog here.
-		w.fullSize = max(usedSize*min(ratio, maxHeadroom), min(w.fullSize*ratio, idleWindowSize), w.fullSize*15/16)
+		w.fullSize = max(usedSize*min(ratio, maxHeadroom), min(w.fullSize*ratio, w.getIdleSize()), w.fullSize*15/16)
 	case latency < idleLatency:
 		w.fullSize *= 2
 	default:
