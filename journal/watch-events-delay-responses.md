@@ -12,3 +12,15 @@ Beside a backlog of responses, events keep a quarter of the link. The reads now 
 **Cost.** Two system calls per 8 KiB of events, at most 20 times a second for a connection. What enters the socket before the limit starts, such as one very large event, still delays responses.
 
 **Tests.** test/overload: `ResponsesOvertakeWatchEventsOnNarrowLink`. test/fault: `SlowRackProxy`, which no longer exempts the watching client.
+
+## Large reads starved their client's watch
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** Beside four readers of 100 KB on 500 KB/s, a watch of 40 KB/s got 369 of 1,200 events and was canceled, against 1,170 on `0f4185e`. Beside eight, a watch of one event a second got 1 or 2 of 60 on both builds.
+
+**Cause.** A watch could write only while the connection's whole output was below 64 KiB, and the credit of the other intervals was lost.
+
+**Fix.** Only events count toward those 64 KiB, an unused share accumulates, and each write takes at least one quantum from the blocked streams. The two watches got 1,184 and 58 events within the minute.
+
+**Cost.** A connection with unread responses can also hold 128 KiB of events. **Test.** test/overload: `LargeReadsOnNarrowLinkStarveNoWatchOfTheirClient`.

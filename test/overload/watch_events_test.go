@@ -57,3 +57,40 @@ func TestResponsesOvertakeWatchEventsOnNarrowLink(t *testing.T) {
 		t.Errorf("%d events arrived, expected at least %d", actual, minCount)
 	}
 }
+
+func TestLargeReadsOnNarrowLinkStarveNoWatchOfTheirClient(t *testing.T) {
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	// The events need 4% of the link.
+	const linkBytesPerSecond, readBytes, readerCount, eventBytes, eventRate, seconds = 500_000, 100_000, 8, 1000, 20, 5
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	writer, address := c.NewClient(), c.StartProxy().ClientAddress
+	testutil.RequireResult(writer.Put(t.Context(), "large", strings.Repeat("v", readBytes)))(t)
+	config := c.BuildClientConfig(address)
+	config.DialOptions = append(config.DialOptions, grpc.WithInitialWindowSize(4<<20), grpc.WithInitialConnWindowSize(4<<20))
+	shapeLink(t, address, linkBytesPerSecond)
+	watcher := testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { watcher.Close() })
+	responses := watcher.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
+	<-responses
+	var eventCount atomic.Int64
+	go func() {
+		for response := range responses {
+			eventCount.Add(int64(len(response.Events)))
+		}
+	}()
+	for range readerCount {
+		go func() {
+			for t.Context().Err() == nil {
+				_, _ = watcher.Get(t.Context(), "large")
+			}
+		}()
+	}
+	for range eventRate * seconds {
+		time.Sleep(time.Second / eventRate)
+		testutil.RequireResult(writer.Put(t.Context(), "key", strings.Repeat("v", eventBytes)))(t)
+	}
+	testutil.WaitUntil(t, "all events have arrived", func() bool { return eventCount.Load() == eventRate*seconds })
+}

@@ -38,6 +38,8 @@ type writerState struct {
 	unsent      reactor.ByteQueue
 	unsentBytes int
 	isWriting   bool
+	// outputPartBytes and unsentPartBytes are upper bounds of the frames in output and unsent whose stream has sendsParts.
+	outputPartBytes, unsentPartBytes int
 	// isWriteBlocked means that the poller continues the write on EPOLLOUT.
 	isWriteBlocked bool
 	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
@@ -89,7 +91,10 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
 	c.progressBytes += byteCount
-	c.progressPings.appendData(&c.output, s.id, data[:byteCount])
+	previousBytes := c.output.GetLength()
+	if c.progressPings.appendData(&c.output, s.id, data[:byteCount]); s.sendsParts {
+		c.outputPartBytes += c.output.GetLength() - previousBytes
+	}
 	s.countBytesLocked(byteCount)
 	return byteCount
 }
@@ -110,7 +115,9 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 
 // drainBlockedStreamsLocked moves pending bytes to output, round-robin, so that a large message does not delay small ones.
 func (c *connection) drainBlockedStreamsLocked() {
-	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < writableOutputBytes {
+	// New messages can keep output above writableOutputBytes, so each write has room for one quantum.
+	limitBytes := max(writableOutputBytes, c.output.GetLength()+blockedStreamQuantumBytes)
+	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < limitBytes {
 		s := c.streams.GetStream(c.blockedStreamIDs[0])
 		if s != nil && s.getStreamWindowLocked() > 0 && s.getSendableBytesLocked() <= 0 {
 			// The next round of the byteWindow continues with s.
@@ -226,7 +233,7 @@ func (c *connection) writeOutputLocked() {
 		}
 		if isNewOutput {
 			c.piggybackProbeAckLocked()
-			c.unsent, c.delayedQueue = c.output.TakeBytes(), nil
+			c.unsent, c.delayedQueue = c.takeOutputLocked(), nil
 			c.unsentBytes = c.unsent.GetLength()
 		}
 		c.mutex.Unlock()

@@ -44,7 +44,7 @@ func (c *connection) countEventBytesLocked(byteCount int) {
 	if w.sentBytes += byteCount; w.dueTime != 0 || w.sentBytes < unsampledEventBytes || c.isClosed {
 		return
 	}
-	w.sentBytes = 0
+	w.sentBytes, w.creditBytes = 0, 0
 	if now := clock.ReadMonotonic(); now-w.sampleTime >= sampleInterval {
 		if _, isExceeded := c.renewEventCreditLocked(now); isExceeded {
 			w.dueTime, w.endTime = now+sampleInterval, now+minLimitDuration
@@ -63,7 +63,9 @@ func (c *connection) renewEventCreditLocked(now time.Duration) (isClientBusy, is
 	bytesPerSecond := float64(deliveredBytes) / max(now-w.sampleTime, sampleInterval).Seconds()
 	unsentBytes := output.UnsentBytes + c.unsentBytes + c.output.GetLength()
 	freeBytes := max(int(bytesPerSecond*maxUnsentDuration.Seconds()), output.QueuedBytes-output.UnsentBytes, minUnsentBytes) - unsentBytes
-	w.sentBytes, w.creditBytes = 0, max(freeBytes, deliveredBytes/eventShareDivisor)
+	// An unused share accumulates, because a stream is not writable in every interval.
+	shareBytes := min(max(w.creditBytes-w.sentBytes, 0), maxPartBytes) + deliveredBytes/eventShareDivisor
+	w.sentBytes, w.creditBytes = 0, max(freeBytes, shareBytes)
 	w.sampleTime, w.acknowledgedBytes = now, output.AcknowledgedBytes
 	return output.IsReceiverFull, freeBytes < 0 && output.UnsentBytes > 0 && !output.IsReceiverFull
 }

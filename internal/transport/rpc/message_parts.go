@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"encoding/binary"
+
+	"quorate/internal/transport/reactor"
 )
 
 const (
-	// maxPartBytes bounds both one part and the connection's backlog before it, and so the memory for a client that has stopped reading.
+	// maxPartBytes bounds both one part and the connection's backlog of parts before it, and so the memory for a client that has stopped reading.
 	maxPartBytes = 64 << 10
 	// reducedPartBytes replaces it while the output budget is exhausted.
 	reducedPartBytes = 4 << 10
@@ -18,7 +20,7 @@ func (c *connection) getMaxPartBytes() int {
 	return maxPartBytes
 }
 
-// GetWritableBytes implements ServerStream. With a closed window it returns 1: that pending byte causes the callback.
+// GetWritableBytes implements ServerStream. With a closed window or a full output it returns 1: that pending byte causes the callback.
 func (s *stream) GetWritableBytes() int {
 	c := s.connection
 	c.mutex.Lock()
@@ -31,7 +33,7 @@ func (s *stream) GetWritableBytes() int {
 		return 0
 	}
 	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
-		return max(min(s.getSendableBytesLocked(), c.getMaxPartBytes()), 1)
+		return max(min(s.getSendableBytesLocked(), c.getMaxPartBytes(), maxDirectOutputBytes-c.output.GetLength()), 1)
 	}
 	s.needsWritable = true
 	s.enqueueWritableWaiterLocked()
@@ -44,7 +46,17 @@ func (s *stream) hasPendingRoomLocked() bool {
 
 func (s *stream) hasOutputRoomLocked() bool {
 	c := s.connection
-	return c.hasOutputRoomLocked() && (!s.sendsParts || c.output.GetLength()+c.unsentBytes < c.getMaxPartBytes())
+	if !s.sendsParts {
+		return c.hasOutputRoomLocked()
+	}
+	// Responses do not count, because their backlog can last for as long as the client makes calls.
+	return min(c.outputPartBytes, c.output.GetLength())+min(c.unsentPartBytes, c.unsentBytes) < c.getMaxPartBytes()
+}
+
+// takeOutputLocked must precede the change of unsentBytes.
+func (c *connection) takeOutputLocked() reactor.ByteQueue {
+	c.unsentPartBytes, c.outputPartBytes = min(c.unsentPartBytes, c.unsentBytes)+c.outputPartBytes, 0
+	return c.output.TakeBytes()
 }
 
 // EncodePartPrefix returns the prefix of a message that starts with parts, and their size.

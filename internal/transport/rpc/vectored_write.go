@@ -46,7 +46,7 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 func (s *stream) writeVectoredResponseLocked(flushQueue *FlushQueue, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
 	s.sendHeadersLocked()
-	precedingOutput := c.output.TakeBytes()
+	precedingOutput := c.takeOutputLocked()
 	write.addBuffer(precedingOutput.GetBytes())
 	messageBytes := write.addMessage(s.id, parts, c.output.MaxFrameBytes)
 	c.sendWindowBytes -= messageBytes
