@@ -103,6 +103,8 @@ type subscription struct {
 	referenceCount int
 	// isRemoved means that the upstream no longer has the subscription, or was told to remove it.
 	isRemoved bool
+	// tokenProof only resumes active grants. A new request must present the proof of its own session.
+	tokenProof wire.TokenProof
 }
 
 // grantRequest is an unanswered call of RequestGrant.
@@ -265,6 +267,7 @@ func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, 
 		return
 	}
 	c.knownRevision = max(c.knownRevision, reply.Revision)
+	sent.subscription.tokenProof = cmp.Or(reply.TokenProof, sent.subscription.tokenProof)
 	request := sent.request
 	if request != nil && request.isLarge() {
 		c.sendUnsentRequests(flushQueue)

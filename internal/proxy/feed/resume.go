@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -24,10 +26,12 @@ func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 		if g.isInactive.Load() {
 			continue
 		}
+		proof := cmp.Or(g.subscription.tokenProof, g.session.tokenProof)
 		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
 		if g.subscription.referenceCount == 1 {
 			g.subscription.referenceCount++
-			c.sendSubscribe(flushQueue, g.subscription, g.session.tokenProof, nil)
+			g.subscription.tokenProof = proof
+			c.sendSubscribe(flushQueue, g.subscription, proof, nil)
 		}
 	}
 	if n.unsentGrants = n.unsentGrants[grantCount:]; len(n.unsentGrants) > 0 {

@@ -1,0 +1,76 @@
+package proxy
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// waitForTokenExpiry needs an --auth-token-ttl of at most 3 s. Tokens and leases expire on the same clock.
+func (c securedCluster) waitForTokenExpiry() {
+	ctx := newContext(c.t)
+	testutil.RequireResult(c.root.Put(ctx, "timer", "", clientv3.WithLease(testutil.RequireResult(c.root.Grant(ctx, 4))(c.t).ID)))(c.t)
+	cluster.WaitForKeyCount(c.t, c.root, "timer", 0)
+}
+
+// logInAsNewUser adds a user with the role host1, and returns a context with its token.
+func (c securedCluster) logInAsNewUser() context.Context {
+	ctx := newContext(c.t)
+	testutil.RequireResult(c.root.UserAdd(ctx, "reader", "password"))(c.t)
+	testutil.RequireResult(c.root.UserGrantRole(ctx, "reader", "host1"))(c.t)
+	return metadata.AppendToOutgoingContext(ctx, "token", testutil.RequireResult(c.root.Authenticate(ctx, "reader", "password"))(c.t).Token)
+}
+
+// requestWatchOfKey returns the cancel reason, which is empty if the watch was accepted.
+func requestWatchOfKey(t *testing.T, stream pb.Watch_WatchClient, key string) string {
+	testutil.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}}))
+	return testutil.RequireResult(stream.Recv())(t).CancelReason
+}
+
+func TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := startSecuredCluster(t, "--auth-token-ttl", "3s")
+	proxy, ctx := c.StartProxy().NewClient(), c.logInAsNewUser()
+	streams := map[string]pb.Watch_WatchClient{}
+	for name, client := range map[string]*clientv3.Client{"replica": c.root, "proxy": proxy, "proxy after a refusal": proxy} {
+		streams[name] = testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))(t)
+	}
+	requestWatchOfKey(t, streams["proxy after a refusal"], "forbidden")
+	c.waitForTokenExpiry()
+	for name, stream := range streams {
+		if reason := requestWatchOfKey(t, stream, "own/key"); reason != "" {
+			t.Errorf("%s: the watch was refused: %s", name, reason)
+		}
+	}
+}
+
+func TestKnownIssuePausedLendingProxyLosesWatchWhenRackReconnects(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := startSecuredCluster(t, "--auth-token-ttl", "3s")
+	rack, address := c.StartProxy(), "unix:"+filepath.Join(testutil.MakeMemoryDirectory(t), "socket")
+	host := c.newLendingProxy(address, rack.ClientAddress, testutil.RequireResult(c.Certificates.IssueClient("host1"))(t))
+	host.Start()
+	host.WaitForLog("serving clients")
+	stream := openHostWatch(t, dialWithoutRetries(t, address))
+	host.Pause()
+	c.waitForTokenExpiry()
+	c.Replicas[0].Kill()
+	c.Replicas[0].Start()
+	c.Replicas[0].WaitUntilReady()
+	// The rack proxy answers a new watch only after it has resumed the earlier ones.
+	requestWatchOfKey(t, testutil.RequireResult(pb.NewWatchClient(rack.NewClient().ActiveConnection()).Watch(c.logInAsNewUser()))(t), "own/key")
+	host.Resume()
+	testutil.RequireResult(c.root.Put(newContext(t), "own/watched", ""))(t)
+	if response, err := stream.Recv(); len(response.GetEvents()) != 1 {
+		t.Errorf("the stream received %v and error %v, expected one event", response, err)
+	}
+}
