@@ -15,3 +15,17 @@ Marking the tokens that this release issues below version 3 misses those of `5c1
 **Cost.** Once, clients with a token from before the upgrade log in again, and their waiting `Lock` calls fail. Part of cluster version 4; until then `quorate revoke tokens` has the same effect.
 
 **Test.** fsm: `RevocationEndsTokensFromBeforeUpgrade`.
+
+## What remains
+
+Version 3 must apply as released, so there such a token and its watches survive the revocation until `finalize` or `revoke tokens`: `TestKnownIssueVersion2TokenSurvivesRevocationInVersion3`.
+
+Like a password's token, it also gets a [token proof](watch-token-proof.md). On real processes, with a token from version 2 and a watch through a proxy with another certificate:
+
+| Cluster version at the revocation | Before proofs | With proofs |
+|---|---|---|
+| 4 | The revocation ends the watch | The same |
+| 3, after a reconnection with the expired token | The reconnection ends it | It lasts until `finalize` |
+| 3, after a reconnection with a token that use has extended | It lasts until `finalize` | Not run: no proof is involved |
+
+Refusing proofs at version 3 would leave the last row open, and end permitted watches. The lending proxy's own watch received no later event in any run.

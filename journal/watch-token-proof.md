@@ -22,3 +22,18 @@ A client that opens a feed itself with a valid token can keep the proof, and wat
 Earlier releases ignore the field, so a watch that was created through one, or that moves to one, still ends.
 
 **Tests.** `TestResubscriptionOutlivesTokenExpiryButNotRevocation`, `TestFeedAcceptsExpiredTokenOnlyWithItsProof`. In the tester's case, 0 of 8 watches ended.
+
+## Shared subscriptions
+
+Another such tester found that a watch still ended if an older stream, created through a rack proxy of `0f4185e`, had the same token and range.
+The two share a subscription, which was resumed with the first stream's missing proof. A subscription now keeps the proof of any reply, and passes it to its successor on the next feed.
+That proof only resumes active watches: a new watch still needs its own stream's. It costs 16 bytes per subscription. Test: `TestSharedSubscriptionResumesWithProofOfLaterGrant`.
+
+## What remains
+
+That tester also found two cases with an explicit error. No fix was attempted, because each changes when a credential is accepted or a revocation takes effect.
+
+| Case | Cause | A fix would need | Test |
+|---|---|---|---|
+| A stream without an accepted watch before the expiry cannot create one | A replica identifies the caller at the first watch, and returns a proof only with an approval | An upstream request and a read barrier when a stream opens, and proofs in refusals | `TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry` |
+| A lending proxy is paused until its token expires, and its rack proxy then changes its upstream | That token has no proof, and its refusal arrives before the next token | A proof for a certificate's token, which would outlive the possession of the key. Or a token request before each revocation ends a watch, which would delay that | `TestKnownIssuePausedLendingProxyLosesWatchWhenRackReconnects` |
