@@ -28,6 +28,9 @@ const (
 	minPauseDuration = 10 * time.Millisecond
 	// serviceLeadTime covers a consensus step, a WAL sync and apply.
 	serviceLeadTime = 3 * time.Millisecond
+	// spareProcessorCount is for a large read, JSON transcoding and a password hash, which each have a slot under any quota.
+	// While all processors compute, the runtime polls the network and preempts only every 10 ms.
+	spareProcessorCount = 3
 )
 
 // parkingPolicy decides whether the loops park.
@@ -58,12 +61,12 @@ func (t *Threads) shouldPark(now time.Duration) bool {
 	return t.isParking.Load()
 }
 
-// applyQuotaLocked makes the loops park and share as many processors as quota has cores, if that is at most half of coreCount.
+// applyQuotaLocked makes the loops park and lowers GOMAXPROCS to quota plus spareProcessorCount, if quota is at most half of coreCount.
 // More threads would use a period's quota at its start and overdraw it on each core, which stops consensus for many periods (journal/cpu-quota.md).
 func (t *Threads) applyQuotaLocked(quota float64) {
 	processorCount, sharesProcessors := t.maxProcessorCount, quota != 0 && 2*quota <= float64(t.coreCount)
 	if sharesProcessors {
-		processorCount, t.parking.isParking = int(math.Ceil(quota)), true
+		processorCount, t.parking.isParking = min(int(math.Ceil(quota))+spareProcessorCount, t.maxProcessorCount), true
 	}
 	if t.sharesProcessors.Store(sharesProcessors); processorCount != t.processorCount {
 		t.processorCount = processorCount

@@ -52,7 +52,7 @@ func TestProcessorCountFollowsQuota(t *testing.T) {
 	for _, step := range []struct {
 		quota         float64
 		expectedCount int
-	}{{0.1, 1}, {2.5, 3}, {7.5, maxProcessorCount}, {1, 1}, {0, maxProcessorCount}} {
+	}{{0.1, 4}, {2.5, 6}, {7.5, maxProcessorCount}, {1, 4}, {0, maxProcessorCount}} {
 		threads.parking.isParking = false
 		threads.applyQuotaLocked(step.quota)
 		expectsParking := step.expectedCount < maxProcessorCount
