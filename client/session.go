@@ -22,6 +22,8 @@ const (
 	stopFraction = 0.7
 	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
 	pollFraction = 0.02
+	// retryFraction is the period of the renewals of a rejected lease.
+	retryFraction = 0.1
 )
 
 // releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
@@ -42,10 +44,12 @@ type Session struct {
 	release    context.CancelFunc
 	// isRevocationDeferred makes the revocation wait for releaseCtx beyond the TTL.
 	isRevocationDeferred atomic.Bool
-	// renewals is nil or open. It and needsOwnStream belong to the goroutine of maintainLease.
+	// renewals is nil or open. It, needsOwnStream and isRejected belong to the goroutine of maintainLease.
 	renewals *subscription
 	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
 	needsOwnStream bool
+	// isRejected is set if the latest renewal was rejected on its own stream.
+	isRejected bool
 	// lock is nil, or the lock whose key was created with the lease.
 	lock atomic.Pointer[Lock]
 	// finished is closed after revokeErr is set.
@@ -149,6 +153,9 @@ func (s *Session) maintainLease() {
 			// After any error, the loop tries again until the deadline.
 			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
 		}
+		if s.isRejected {
+			sleepUnlessDone(s.ctx, s.scaleTTL(retryFraction-pollFraction))
+		}
 	}
 	// In another cluster, the same ID may be another client's lease.
 	if err := s.releaseKeys(s.cluster.ctx); !errors.Is(err, ErrClusterChanged) {
@@ -178,19 +185,24 @@ func (s *Session) releaseKeys(ctx context.Context) (err error) {
 
 // sendRenewal keeps its stream open. At a server's limit of streams per connection, a new one would wait behind all other calls.
 func (s *Session) sendRenewal(ctx context.Context, l *link) error {
-	key := streamKey{method: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName}
 	if s.needsOwnStream {
-		key.isolatedLeaseID = s.leaseID
+		err := s.sendUnaryRenewal(ctx, l)
+		s.isRejected = err != nil && isDefinite(err)
+		s.needsOwnStream = s.isRejected || err != nil && l.ctx.Err() != nil
+		return err
 	}
+	key := streamKey{method: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName}
 	callMetadata, _ := metadata.FromOutgoingContext(ctx)
 	previous := s.renewals
 	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
 		previous.cancel()
 	}
-	if s.ttl <= maxPolledTTL && s.renewals.stream.isGRPCProxy.Load() {
-		pollCtx, stopPolling := context.WithCancel(ctx)
-		defer stopPolling()
-		go s.pollRemainingTTL(pollCtx, l)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if stream := s.renewals.stream; stream.isProbePending() {
+		go s.bypassProbe(ctx, l, stream)
+	} else if s.ttl <= maxPolledTTL && stream.isGRPCProxy.Load() {
+		go s.pollRemainingTTL(ctx, l)
 	}
 	sendTime := readClock()
 	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -25,8 +26,6 @@ const probeWatchID = 1 << 30
 type streamKey struct {
 	// A server authorizes all requests of a stream with the token that opened it.
 	method, token string
-	// isolatedLeaseID is 0, or the only lease that the stream renews.
-	isolatedLeaseID int64
 }
 
 // sharedStream carries the renewals or the key watches of many locks, because a server limits the streams of a connection.
@@ -40,6 +39,7 @@ type sharedStream struct {
 	creationResponses chan *etcdserverpb.WatchResponse
 	// The response for probeLeaseID sets one of executesRenewals and isGRPCProxy.
 	executesRenewals, isGRPCProxy atomic.Bool
+	bypassSlots                   *semaphore.Weighted
 
 	mutex sync.Mutex
 	// receivers is indexed by lease ID or watch ID.
@@ -70,7 +70,7 @@ func (l *link) openSubscription(ctx context.Context, key streamKey) *subscriptio
 	stream := l.sharedStreams[key]
 	if stream == nil || stream.ctx.Err() != nil {
 		stream = &sharedStream{requests: make(chan streamRequest), creationResponses: make(chan *etcdserverpb.WatchResponse, 1)}
-		stream.receivers = map[int64]*subscription{}
+		stream.receivers, stream.bypassSlots = map[int64]*subscription{}, semaphore.NewWeighted(maxBypassCount)
 		stream.ctx, stream.cancel = context.WithCancelCause(metadata.NewOutgoingContext(context.Background(), callMetadata))
 		l.sharedStreams[key] = stream
 		go func() { stream.cancel(stream.runCall(l, key.method)) }()

@@ -1,6 +1,7 @@
 """Locks through etcd's grpc-proxy, which sometimes answers concurrent creations of watches out of order."""
 
 import contextlib
+import itertools
 import queue
 import threading
 import time
@@ -149,3 +150,47 @@ def test_short_and_many_sessions_last_behind_grpc_proxy(deployment: Deployment) 
         sessions += [(ttl, client.open_session()) for _ in range(session_count)]
     time.sleep(9)
     assert not {ttl for ttl, session in sessions if not session.is_valid()}
+
+
+class SlowProbeRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
+    """Blocks a stream that starts with a renewal of lease 0. etcd and Quorate's proxy do so until earlier writes are applied."""
+
+    def __init__(self, upstream: grpc.Channel) -> None:
+        self.upstream = upstream
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        def relay_call(requests: Iterator[bytes], _: grpc.ServicerContext) -> Iterator[bytes]:
+            if (request := next(requests, b"")) or not details.method.endswith("/LeaseKeepAlive"):
+                yield from self.upstream.stream_stream(details.method)(itertools.chain([request], requests), wait_for_ready=True)
+            else:
+                list(requests)
+
+        return grpc.stream_stream_rpc_method_handler(relay_call)
+
+
+def test_sessions_last_with_unanswered_probe(deployment: Deployment) -> None:
+    deployment.start_replica()
+    ttl, channel = 8, deployment.enter_context(grpc.insecure_channel(deployment.address))
+    with quorate.Client(start_relay(deployment, SlowProbeRelay(channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
+        sessions = [client.open_session() for _ in range(70)]
+        assert not sessions[-1].wait_until_ended(0.8 * ttl)
+        assert all(session.is_valid() for session in sessions)
+
+
+class RejectingRelay(RoutingRelay):
+    """Rejects the first stream of renewals, which isolates its leases."""
+
+    has_rejected = False
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        if self.has_rejected or not details.method.endswith("/LeaseKeepAlive"):
+            return super().service(details)
+        self.has_rejected = True
+        return grpc.stream_stream_rpc_method_handler(lambda _, call: call.abort(grpc.StatusCode.PERMISSION_DENIED, "denied"))
+
+
+def test_isolated_lease_lasts_behind_grpc_proxy(deployment: Deployment) -> None:
+    deployment.start_replica()
+    ttl, channel = 10, deployment.enter_context(grpc.insecure_channel(start_grpc_proxy(deployment, deployment.address)))
+    with quorate.Client(start_relay(deployment, RejectingRelay(channel, channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
+        assert not client.open_session().wait_until_ended(0.75 * ttl)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/client"
 	"quorate/internal/testutil"
@@ -161,6 +162,8 @@ func TestSessionDoesNotRepeatUnansweredRenewal(t *testing.T) {
 			for request := new(etcdserverpb.LeaseKeepAliveRequest); stream.RecvMsg(request) == nil; {
 				if request.ID != 0 {
 					renewalCount.Add(1)
+				} else if err := stream.SendMsg(&etcdserverpb.LeaseKeepAliveResponse{}); err != nil {
+					return err
 				}
 			}
 			return nil
@@ -173,4 +176,46 @@ func TestSessionDoesNotRepeatUnansweredRenewal(t *testing.T) {
 	if count := renewalCount.Load(); count != 1 {
 		t.Fatalf("the session sent %d renewals, expected 1", count)
 	}
+}
+
+// slowProbeStream never forwards a renewal of lease 0. If isOrdered, that blocks the later renewals of the stream.
+type slowProbeStream struct {
+	grpc.ServerStream
+	isOrdered bool
+}
+
+func (s slowProbeStream) RecvMsg(message any) error {
+	for {
+		if err := s.ServerStream.RecvMsg(message); err != nil || proto.Size(message.(proto.Message)) > 0 {
+			return err
+		}
+		if s.isOrdered {
+			<-s.Context().Done()
+			return s.Context().Err()
+		}
+	}
+}
+
+// etcd and Quorate's proxy report a missing lease only after earlier writes.
+func TestSessionWithUnansweredProbeCountsExecutedRenewals(t *testing.T) {
+	t.Parallel()
+	const ttlSeconds = 15
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	openSession := func(upstream *clientv3.Client, isOrdered bool) *client.Session {
+		endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+			return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+				if info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+					stream = slowProbeStream{stream, isOrdered}
+				}
+				return handleCall(service, stream)
+			})
+		})
+		store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttlSeconds * time.Second})
+		return testutil.RequireResult(store.NewSession(t.Context()))(t)
+	}
+	healthy := openSession(c.NewClient(), true)
+	stale := openSession(c.NewClient(startGRPCProxy(t, startStaleRenewalRelay(t, c.NewClient(), ttlSeconds))), false)
+	time.Sleep(stale.GetTTL() * 4 / 5)
+	testutil.RequireNoError(t, healthy.Context().Err())
+	requireErrorIs(t, stale.Context().Err(), context.Canceled)
 }

@@ -79,8 +79,6 @@ class Link:
         #: It ends when the client leaves the link.
         self.use_context = Context(client_context)
         self.is_broken = False
-        #: Whether the latest stream of renewals has reached Quorate or etcd, and not etcd's grpc-proxy.
-        self.executes_renewals = False
         self.calls: set[grpc.Future] = set()
         #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network, probes wait
         #: behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.

@@ -32,6 +32,11 @@ _RETRY_FRACTION = 0.1
 # It never exists, and is the first that each stream renews. Quorate and etcd answer in order and
 # with TTL 0, and etcd's grpc-proxy with TTL -1. A load balancer can give each stream another server.
 _PROBE_LEASE_ID = 0
+# etcd and Quorate's proxy answer it only after earlier writes, which blocks the stream.
+# After _BYPASS_FRACTION of its TTL, a lease is therefore also renewed by unary calls, _MAX_BYPASS_COUNT at a time.
+# Those need no probe, because grpc-proxy ends every half-closed stream with an error.
+_BYPASS_FRACTION = 0.05
+_MAX_BYPASS_COUNT = 64
 # grpc-proxy answers a renewal after up to a third of the TTL plus 0.5 s, and the remaining TTL is rounded down to seconds.
 # Up to _MAX_POLLED_TTL, that sum exceeds _STOP_FRACTION, so the remaining TTL is also read after every _TTL_POLL_FRACTION.
 _MAX_POLLED_TTL = 3
@@ -86,10 +91,11 @@ class _RenewalStream:
         self._probe_ttl: int | None = None
         self._poll_time = 0.0
         self._polled_leases: set[Lease] = set()
+        self._bypassing_leases: set[Lease] = set()
 
     def record_response(self, response: pb.LeaseResponse) -> None:
         if response.lease_id == _PROBE_LEASE_ID:
-            self._probe_ttl, self._link.executes_renewals = response.ttl, response.ttl == 0
+            self._probe_ttl = response.ttl
             return
         if not (request := self.unanswered.get(response.lease_id)):
             raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
@@ -99,6 +105,28 @@ class _RenewalStream:
         else:
             lease.record_renewal(response, send_time)
             self.unanswered.pop(lease.id, None)
+
+    def bypass_probe(self) -> None:
+        if self._probe_ttl is not None:
+            return
+        for lease, send_time in sorted(self.unanswered.copy().values(), key=lambda request: request[0].send_time):
+            if len(self._bypassing_leases) >= _MAX_BYPASS_COUNT:
+                return
+            is_due = read_clock() - send_time >= _BYPASS_FRACTION * lease.ttl and lease.get_time_until(_RENEW_FRACTION) <= 0
+            if is_due and lease not in self._bypassing_leases and not lease.context.get_cause():
+                self._start_unary_renewal(lease)
+
+    def _start_unary_renewal(self, lease: Lease) -> None:
+        send_time = read_clock()
+
+        def handle_response(response: pb.LeaseResponse | None) -> None:
+            # The stream reports the end of the lease.
+            if response is not None and response.ttl > 0:
+                lease.record_renewal(response, send_time)
+            self._bypassing_leases.discard(lease)
+
+        self._bypassing_leases.add(lease)
+        self._link.start_lease_call(_RENEWAL_METHOD, lease.id, self._metadata, lease.ttl, handle_response)
 
     def poll_remaining_ttls(self) -> None:
         if not self._probe_ttl or read_clock() < self._poll_time:
@@ -200,17 +228,18 @@ class Renewer:
                     try:
                         response = wait_for_response(delays)
                     except RequestError as error:
-                        if lease.check_deadline() and (is_transient(error) or error.message in TOKEN_MESSAGES):
+                        if error.code in ("CANCELLED", "UNKNOWN") and not link.use_context.get_cause():
+                            # grpc-proxy renews only on the shared stream.
+                            self._end_isolation(lease)
+                        elif lease.check_deadline() and (is_transient(error) or error.message in TOKEN_MESSAGES):
                             retried_error = error
                             continue
-                        self._postpone_attempt(lease)
-                        retried_error = retried_error or error
+                        else:
+                            self._postpone_attempt(lease)
+                            retried_error = retried_error or error
                     else:
-                        # grpc-proxy rarely answers a half-closed call. Without a probe on this link, the shared stream renews again.
-                        if link.executes_renewals:
-                            lease.record_renewal(response, send_time)
-                        with self._mutex:
-                            del self._isolated_leases[lease]
+                        lease.record_renewal(response, send_time)
+                        self._end_isolation(lease)
                     del unanswered[lease]
             if retried_error:
                 # A rejection too can make the connection log in.
@@ -220,6 +249,10 @@ class Renewer:
             self._connection.retry_attempts(self._cluster_context, send_attempt)
         for lease in unanswered:
             self._postpone_attempt(lease)
+
+    def _end_isolation(self, lease: Lease) -> None:
+        with self._mutex:
+            del self._isolated_leases[lease]
 
     def _postpone_attempt(self, lease: Lease) -> None:
         with self._mutex:
@@ -252,6 +285,7 @@ class Renewer:
                 if lease.id not in unanswered:
                     unanswered[lease.id] = lease, read_clock()
                     yield pb.LeaseRequest(lease_id=lease.id)
+            stream.bypass_probe()
             stream.poll_remaining_ttls()
             delay = selector.get_request_delay()
             context.sleep_unless_ended(min(delay, self._poll_interval) if unanswered else self._poll_interval)
