@@ -5,6 +5,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv/outcome"
 )
 
 // probeLeaseID never exists, and is the first that each stream renews. Quorate and etcd answer in order and
@@ -68,6 +73,16 @@ func (s *Session) readRemainingTTL(ctx context.Context, l *link) error {
 	response, err := etcdserverpb.NewLeaseClient(l).LeaseTimeToLive(ctx, &etcdserverpb.LeaseTimeToLiveRequest{ID: s.leaseID})
 	if err == nil {
 		s.recordRenewal(sendTime - max(s.ttl-time.Duration(response.TTL)*time.Second, 0))
+	}
+	return err
+}
+
+// restoreAuthError restores the code of an auth error, which grpc-proxy replaces by Unknown.
+func restoreAuthError(err error) error {
+	for _, original := range append([]error{rpctypes.ErrGRPCPermissionDenied}, outcome.TokenErrors...) {
+		if status.Code(err) == codes.Unknown && rpctypes.ErrorDesc(err) == rpctypes.ErrorDesc(original) {
+			return original
+		}
 	}
 	return err
 }

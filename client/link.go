@@ -93,7 +93,7 @@ func (l *link) Invoke(ctx context.Context, method string, request, response any,
 	case server.Addr == nil:
 		return l.convertUnsentError(ctx, err)
 	default:
-		return err
+		return restoreAuthError(err)
 	}
 }
 

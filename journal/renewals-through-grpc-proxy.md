@@ -30,3 +30,27 @@ By calculation, a TTL of 2 or 4 s tolerates a delay of only 0.3 s there.
 
 **Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `TestSessionDetectsGRPCProxyAfterFailoverFromQuorate`, `TestShortSessionsLastBehindGRPCProxy`, `TestSessionDoesNotRepeatUnansweredRenewal`,
 `test_session_through_grpc_proxy_counts_only_executed_renewals`, `test_session_detects_grpc_proxy_beside_quorate`, `test_short_and_many_sessions_last_behind_grpc_proxy`.
+
+## The probe blocked renewals
+
+**Found by** a third tester (a model) that wrote none of the code. No release has the probe.
+
+**Symptom.** A new lock of either package ended while another client wrote 1 MB through a Quorate proxy with an uplink of 125 kB/s, or occupied etcd's apply loop for 10 s.
+
+**Cause.** Both servers report a missing lease only after earlier writes, and answer a stream in order.
+
+**Fix.** If a renewal has waited behind the probe for 5% of the TTL, the lease is also renewed by a half-closed stream, which on the wire is a unary call.
+grpc-proxy ends each such stream with an error, so its success proves the renewal. Both cases now keep their locks.
+
+**Cost.** Up to 64 concurrent calls for each client while a new stream is unanswered. Python starts them every 2% of the TTL or more often.
+
+Isolated leases rely on the same proof. Python trusted the probe of another stream for them, and behind grpc-proxy repeated their calls until they ended. Now they return to the shared stream.
+
+**Tests.** `TestSessionWithUnansweredProbeCountsExecutedRenewals`, `test_sessions_last_with_unanswered_probe`, `test_isolated_lease_lasts_behind_grpc_proxy`.
+
+## No login through grpc-proxy
+
+A tester (a model) that wrote none of the code found that neither package connected with auth. grpc-proxy reports auth errors with the code `Unknown`, so a probe without a token failed, and the client closed the link during its login.
+Both packages now restore the code from the message. Leases still expire there, as those of `etcdctl` do: grpc-proxy renews them without the client's token.
+
+**Tests.** `TestClientLogsInThroughGRPCProxy`, `test_client_logs_in_through_grpc_proxy`.

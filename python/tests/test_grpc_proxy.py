@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+import pytest
 from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address
 
 import quorate
@@ -194,3 +195,15 @@ def test_isolated_lease_lasts_behind_grpc_proxy(deployment: Deployment) -> None:
     ttl, channel = 10, deployment.enter_context(grpc.insecure_channel(start_grpc_proxy(deployment, deployment.address)))
     with quorate.Client(start_relay(deployment, RejectingRelay(channel, channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
         assert not client.open_session().wait_until_ended(0.75 * ttl)
+
+
+def test_client_logs_in_through_grpc_proxy(deployment: Deployment) -> None:
+    deployment.start_replica()
+    address = start_grpc_proxy(deployment, deployment.address)
+    with quorate.Client(address, username="root", password="password", request_timeout=TIMEOUT) as client:
+        client.put_key("job", "before")
+        for arguments in ("user add root:password", "role add root", "user grant-role root root", "auth enable"):
+            deployment.run_program(f"etcdctl --endpoints {deployment.address} --command-timeout {TIMEOUT}s {arguments}")
+        client.put_key("job", "after")
+    with quorate.Client(address, request_timeout=TIMEOUT) as anonymous, pytest.raises(quorate.RequestError, match="user name is empty"):
+        anonymous.put_key("job", "denied")

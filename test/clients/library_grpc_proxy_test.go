@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -218,4 +219,16 @@ func TestSessionWithUnansweredProbeCountsExecutedRenewals(t *testing.T) {
 	time.Sleep(stale.GetTTL() * 4 / 5)
 	testutil.RequireNoError(t, healthy.Context().Err())
 	requireErrorIs(t, stale.Context().Err(), context.Canceled)
+}
+
+func TestClientLogsInThroughGRPCProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	endpoints := []string{startGRPCProxy(t, c.GetEndpoints()[0])}
+	store := openLibrary(t, client.Config{Endpoints: endpoints, Username: "worker", Password: "worker"})
+	testutil.RequireResult(store.Put(testutil.NewContext(t), "job", ""))(t)
+	enableWorkerAuth(t, c, "job")
+	testutil.RequireResult(store.Put(testutil.NewContext(t), "job", ""))(t)
+	_, err := store.Put(testutil.NewContext(t), "denied", "")
+	requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
 }

@@ -13,7 +13,7 @@ from google.protobuf.message import Message
 
 from . import _etcd_pb2 as pb
 from ._context import Context, limit_timeout
-from ._outcome import build_refusal, is_definite, is_other_cluster, is_transient
+from ._outcome import AUTH_CODES, build_refusal, is_definite, is_other_cluster, is_transient
 from ._resolver import Resolver
 from .errors import RequestError
 
@@ -226,7 +226,8 @@ class Link:
             self.calls.discard(call)
 
     def _convert_error(self, call: grpc.Call) -> RequestError:
-        error = RequestError(call.code().name, call.details() or "")
+        code, message = call.code().name, call.details() or ""
+        error = RequestError(AUTH_CODES.get(message, code) if code == "UNKNOWN" else code, message)
         if error.code == "UNAVAILABLE" and error.message.startswith(_UNCONNECTED_PREFIX):
             self.is_broken = True
             return build_refusal(error.message)

@@ -14,8 +14,15 @@ _UNKNOWN_PREFIXES = (
 _SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
 
 PERMISSION_DENIED_MESSAGE = "etcdserver: permission denied"
+#: The codes of auth errors by message. etcd's grpc-proxy replaces them by UNKNOWN.
+AUTH_CODES = {
+    PERMISSION_DENIED_MESSAGE: "PERMISSION_DENIED",
+    "etcdserver: invalid auth token": "UNAUTHENTICATED",
+    "etcdserver: user name is empty": "INVALID_ARGUMENT",
+    "etcdserver: revision of auth store is old": "INVALID_ARGUMENT",
+}
 #: The messages of refusals that a new token may cure.
-TOKEN_MESSAGES = {"etcdserver: invalid auth token", "etcdserver: user name is empty", "etcdserver: revision of auth store is old"}
+TOKEN_MESSAGES = AUTH_CODES.keys() - {PERMISSION_DENIED_MESSAGE}
 
 
 def build_refusal(reason: str) -> RequestError:
