@@ -21,4 +21,5 @@ the burst of streams delayed its probes, and each move canceled them. Most runs 
 
 **Open in the Go package.** The rejections cause that loss, also without the race detector. On one or two cores, 369 to 3,085 of 5,000 permitted sessions ended beside 5,000 forbidden ones, and none in 4 runs without the revocation.
 Each rejection on the shared stream costs every unanswered lease a stream of its own, which saturates the core. Retrying a rejected lease every 10% of the TTL, and keeping it isolated after a transient error, still lost 380 to 2,580 in 4 of 5 runs, and was dropped.
+The package now uses unary calls and that retry period, as Python does. It still lost sessions in 3 of 4 runs, and in 2 of 4 with at most 1,000 concurrent calls, which was dropped.
 `TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions` shows it.
