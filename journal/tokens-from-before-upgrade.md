@@ -28,4 +28,4 @@ Like a password's token, it also gets a [token proof](watch-token-proof.md). On 
 | 3, after a reconnection with the expired token | The reconnection ends it | It lasts until `finalize` |
 | 3, after a reconnection with a token that use has extended | It lasts until `finalize` | Not run: no proof is involved |
 
-Refusing proofs at version 3 would leave the last row open, and end permitted watches. The lending proxy's own watch received no later event in any run.
+Proofs had thus widened the hole, so below version 4 a replica now refuses all of them once a revocation exists (`TestRevocationEndsTokenProofsInVersion3`). Permitted watches with expired tokens then end at a reconnection, as in `0f4185e`. The last row stays open. The lending proxy's own watch received no later event in any run.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -13,6 +14,7 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -53,5 +55,33 @@ func TestKnownIssueVersion2TokenSurvivesRevocationInVersion3(t *testing.T) {
 	testutil.RequireResult(root.Put(ctx, "key", ""))(t)
 	if response, err := stream.Recv(); err == nil {
 		t.Errorf("after the revocation, the stream received %v, expected an error", response)
+	}
+}
+
+func TestRevocationEndsTokenProofsInVersion3(t *testing.T) {
+	t.Parallel()
+	c := releases[2].startCluster(t, cluster.Options{ReplicaCount: 1, UseTLS: true, Flags: []string{"--auth-token-ttl", "4s"}})
+	c.Replicas[0].Stop()
+	c.Replicas[0].CommandPrefix = nil
+	c.StartAll()
+	c.WaitUntilReady()
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
+	defer cancel()
+	root := c.NewClient()
+	testutil.RequireResult(root.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(root.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(root.AuthEnable(ctx))(t)
+	token := testutil.RequireResult(root.Authenticate(ctx, "root", "password"))(t).Token
+	proof := cluster.SubscribeOnNewFeed(t, root, token, wire.TokenProof{}).TokenProof
+	// A lease expires on the same clock as token.
+	testutil.RequireResult(root.Put(ctx, "timer", "", clientv3.WithLease(testutil.RequireResult(root.Grant(ctx, 6))(t).ID)))(t)
+	cluster.WaitForKeyCount(t, root, "timer", 0)
+	if refusal := cluster.SubscribeOnNewFeed(t, root, token, proof).Refusal; refusal != "" {
+		t.Fatalf("the proof was refused before any revocation: %s", refusal)
+	}
+	files := testutil.RequireResult(c.Certificates.IssueClient("host"))(t)
+	testutil.RequireResult(c.RunQuorate("revoke", "certificate", files.Certificate))(t)
+	if cluster.SubscribeOnNewFeed(t, root, token, proof).Refusal == "" {
+		t.Error("the expired token was accepted after a revocation, expected a refusal")
 	}
 }

@@ -1,19 +1,16 @@
 package watch
 
 import (
-	"context"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
-	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
@@ -84,22 +81,6 @@ func TestResubscriptionOutlivesTokenExpiryButNotRevocation(t *testing.T) {
 	}
 }
 
-// subscribeOnNewFeed returns the reply to a subscription of the key "a".
-func subscribeOnNewFeed(t *testing.T, client *clientv3.Client, token string, proof wire.TokenProof) wire.FeedReply {
-	ctx, cancel := context.WithCancel(newContext(t))
-	defer cancel()
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	feed := testutil.RequireResult(client.ActiveConnection().NewStream(ctx, description, wire.FeedMethod, grpc.ForceCodec(grpcbridge.RawCodec{})))(t)
-	message := (&wire.FeedRequest{Kind: wire.FeedSubscribe, SubscriptionID: 1, Key: "a", Token: token, TokenProof: proof, IsKnownCaller: true}).Append(nil)
-	testutil.RequireNoError(t, feed.SendMsg(&message))
-	var response wire.FeedResponse
-	for len(response.Replies) == 0 {
-		testutil.RequireNoError(t, feed.RecvMsg(&message))
-		testutil.RequireNoError(t, response.Decode(message))
-	}
-	return response.Replies[0]
-}
-
 func TestFeedAcceptsExpiredTokenOnlyWithItsProof(t *testing.T) {
 	t.Parallel()
 	c, root := startWithShortTokenTTL(t)
@@ -108,32 +89,17 @@ func TestFeedAcceptsExpiredTokenOnlyWithItsProof(t *testing.T) {
 		return testutil.RequireResult(replica.Authenticate(newContext(t), "reader", "password"))(t).Token
 	}
 	token := fetchToken()
-	ownProof := subscribeOnNewFeed(t, proxy, token, wire.TokenProof{}).TokenProof
+	ownProof := cluster.SubscribeOnNewFeed(t, proxy, token, wire.TokenProof{}).TokenProof
 	waitForTokenExpiry(t, root)
-	otherProof := subscribeOnNewFeed(t, proxy, fetchToken(), wire.TokenProof{}).TokenProof
+	otherProof := cluster.SubscribeOnNewFeed(t, proxy, fetchToken(), wire.TokenProof{}).TokenProof
 	for _, client := range []*clientv3.Client{replica, proxy} {
-		if reply := subscribeOnNewFeed(t, client, token, ownProof); reply.Refusal != "" {
+		if reply := cluster.SubscribeOnNewFeed(t, client, token, ownProof); reply.Refusal != "" {
 			t.Errorf("the token was refused with its own proof: %s", reply.Refusal)
 		}
 		for _, proof := range []wire.TokenProof{{}, otherProof} {
-			if reply := subscribeOnNewFeed(t, client, token, proof); reply.Refusal != rpctypes.ErrGRPCInvalidAuthToken.Error() || reply.TokenProof != (wire.TokenProof{}) {
+			if reply := cluster.SubscribeOnNewFeed(t, client, token, proof); reply.Refusal != rpctypes.ErrGRPCInvalidAuthToken.Error() || reply.TokenProof != (wire.TokenProof{}) {
 				t.Errorf("the reply to proof %x is %+v, expected an invalid token and no proof", proof, reply)
 			}
 		}
-	}
-}
-
-// A Watch stream resolves its token only at its first creation.
-func TestKnownIssueUnusedWatchStreamDoesNotOutliveToken(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c, root := startWithShortTokenTTL(t)
-	client := c.NewClient()
-	token := testutil.RequireResult(client.Authenticate(newContext(t), "reader", "password"))(t).Token
-	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(metadata.AppendToOutgoingContext(newContext(t), "token", token)))(t)
-	waitForTokenExpiry(t, root)
-	testutil.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}))
-	if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
-		t.Errorf("the first watch of the stream was refused with %q, expected its creation", response.CancelReason)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -155,7 +156,9 @@ func (s *watchSession) authorizeRange(selector *watch.Selector) error {
 func (s *watchSession) confirmCaller() (auth.Identity, error) {
 	identity, err := s.backend.confirmCaller(s.info)
 	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		if state, token := s.backend.machine.GetAuthState(), getToken(s.info); state.VerifyTokenProof(s.presentedProof, token) {
+		state, token := s.backend.machine.GetAuthState(), getToken(s.info)
+		// Before Version4, only its expiry ends a token that a revoked certificate obtained without being named in it.
+		if (s.backend.machine.GetVersion() >= fsm.Version4 || state.Revocations.IsZero()) && state.VerifyTokenProof(s.presentedProof, token) {
 			if claims, isValid := s.backend.tokens.VerifyToken(state, token); isValid {
 				return claims.Identity, nil
 			}
