@@ -11,7 +11,7 @@ Beside a backlog of responses, events keep a quarter of the link. The reads now 
 
 **Cost.** Two system calls per 8 KiB of events, at most 20 times a second for a connection. What enters the socket before the limit starts, such as one very large event, still delays responses.
 
-**Tests.** test/overload: `ResponsesOvertakeWatchEventsOnNarrowLink`. test/fault: `SlowRackProxy`, which no longer exempts the watching client.
+**Tests.** test/overload: `ResponsesOvertakeWatchEventsOnNarrowLink`.
 
 ## Large reads starved their client's watch
 
@@ -24,3 +24,9 @@ Beside a backlog of responses, events keep a quarter of the link. The reads now 
 **Fix.** Only events count toward those 64 KiB, an unused share accumulates, and each write takes at least one quantum from the blocked streams. The two watches got 1,184 and 58 events within the minute.
 
 **Cost.** A connection with unread responses can also hold 128 KiB of events. **Test.** test/overload: `LargeReadsOnNarrowLinkStarveNoWatchOfTheirClient`.
+
+## What remains
+
+Without its exemption of the watching client, `SlowRackProxy` passed twice with the first fix, and then failed in a whole run on a busy machine:
+behind a rack proxy's link of 256 kbit/s, which also carries that proxy's upstream traffic, two of the client's writes were acknowledged in a minute.
+The cause is not established. The exemption and `TestKnownIssueWatchEventsOnNarrowLinkDelayResponses` therefore stay.
