@@ -55,15 +55,19 @@ func (s *Session) sendUnaryRenewal(ctx context.Context, l *link) error {
 
 // grpc-proxy answers a renewal after up to a third of the TTL plus 0.5 s, and the remaining TTL is rounded down to seconds.
 // Up to maxPolledTTL, that sum exceeds stopFraction, so the remaining TTL is also read at every ttlPollFraction.
+// With a longer TTL, that starts at lateFraction: behind a second grpc-proxy, a response can be a further period old.
 const (
+	lateFraction    = 0.5
 	maxPolledTTL    = 3 * time.Second
 	ttlPollFraction = 0.05
 )
 
 func (s *Session) pollRemainingTTL(ctx context.Context, l *link) {
 	for isWaiting := true; isWaiting; isWaiting = sleepUnlessDone(ctx, s.scaleTTL(ttlPollFraction)) {
-		// The pending renewal reports a failure of l.
-		_ = s.readRemainingTTL(ctx, l)
+		if s.ttl <= maxPolledTTL || s.getTimeUntil(lateFraction) <= 0 {
+			// The pending renewal reports a failure of l.
+			_ = s.readRemainingTTL(ctx, l)
+		}
 	}
 }
 

@@ -201,7 +201,7 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	defer cancel()
 	if stream := s.renewals.stream; stream.isProbePending() {
 		go s.bypassProbe(ctx, l, stream)
-	} else if s.ttl <= maxPolledTTL && stream.isGRPCProxy.Load() {
+	} else if stream.isGRPCProxy.Load() {
 		go s.pollRemainingTTL(ctx, l)
 	}
 	sendTime := readClock()

@@ -26,7 +26,7 @@ The last was found by another tester (a model) that wrote none of the code.
 | Python lost 283 to 500 of 500 healthy locks at a round trip of 10 ms | It read the remaining TTLs sequentially | The calls are concurrent |
 
 **Cost.** One renewal for each stream, also on Quorate. Behind grpc-proxy, one call for each renewal, and up to 10 a second for a lease with a TTL below 4 s.
-By calculation, a TTL of 2 or 4 s tolerates a delay of only 0.3 s there.
+By calculation, a TTL of 2 s tolerates a delay of only 0.3 s there.
 
 **Tests.** `TestSessionThroughGRPCProxyCountsOnlyExecutedRenewals`, `TestSessionDetectsGRPCProxyAfterFailoverFromQuorate`, `TestShortSessionsLastBehindGRPCProxy`, `TestSessionDoesNotRepeatUnansweredRenewal`,
 `test_session_through_grpc_proxy_counts_only_executed_renewals`, `test_session_detects_grpc_proxy_beside_quorate`, `test_short_and_many_sessions_last_behind_grpc_proxy`.
@@ -54,3 +54,15 @@ A tester (a model) that wrote none of the code found that neither package connec
 Both packages now restore the code from the message. Leases still expire there, as those of `etcdctl` do: grpc-proxy renews them without the client's token.
 
 **Tests.** `TestClientLogsInThroughGRPCProxy`, `test_client_logs_in_through_grpc_proxy`.
+
+## Two grpc-proxies in a chain
+
+A tester (a model) that wrote none of the code lost healthy locks there at the default TTL. Each proxy answers after its own next renewal, so a response could be a period old, and the next one came too late.
+Now the remaining TTL is polled for every TTL, from 50% of it on. By calculation, that costs up to three calls for each renewal at TTLs of 4 to 9 s.
+
+**Tests.** `TestSessionLastsBehindTwoGRPCProxies`, which failed in 1 of 2 runs before, and `test_session_lasts_with_late_responses_of_grpc_proxy`.
+
+## Open: a TTL of 2 s behind a distant grpc-proxy
+
+That tester lost such locks at a round trip of 80 ms. etcd reports a remaining TTL of at most 1 s, and the work must stop 0.6 s before expiry, so each reading lasts 0.4 s from its send time.
+More margin than that would shorten the time to stop. Overlapping calls could approach it, and were not tried. `TestKnownIssueShortSessionEndsBehindDistantGRPCProxy` shows it.

@@ -207,3 +207,22 @@ def test_client_logs_in_through_grpc_proxy(deployment: Deployment) -> None:
         client.put_key("job", "after")
     with quorate.Client(address, request_timeout=TIMEOUT) as anonymous, pytest.raises(quorate.RequestError, match="user name is empty"):
         anonymous.put_key("job", "denied")
+
+
+class LateResponseRelay(RoutingRelay):
+    """Withholds the responses to all renewals but that of lease 0. Behind a second grpc-proxy, they can be too late."""
+
+    def service(self, details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler:
+        def relay_call(requests: Iterator[bytes], _: grpc.ServicerContext) -> Iterator[bytes]:
+            for response in self.upstream.stream_stream(details.method)(requests, wait_for_ready=True):
+                if not details.method.endswith("/LeaseKeepAlive") or pb.LeaseResponse.FromString(response).lease_id == 0:
+                    yield response
+
+        return grpc.stream_stream_rpc_method_handler(relay_call)
+
+
+def test_session_lasts_with_late_responses_of_grpc_proxy(deployment: Deployment) -> None:
+    deployment.start_replica()
+    ttl, channel = 10, deployment.enter_context(grpc.insecure_channel(start_grpc_proxy(deployment, deployment.address)))
+    with quorate.Client(start_relay(deployment, LateResponseRelay(channel, channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
+        assert not client.open_session().wait_until_ended(0.75 * ttl)

@@ -232,3 +232,28 @@ func TestClientLogsInThroughGRPCProxy(t *testing.T) {
 	_, err := store.Put(testutil.NewContext(t), "denied", "")
 	requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
 }
+
+// A remaining TTL of 1 s keeps a session with a TTL of 2 s for only 0.4 s after the call was sent.
+func TestKnownIssueShortSessionEndsBehindDistantGRPCProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	backend := &cluster.Backend{Address: startGRPCProxy(t, cluster.StartEtcd(t))}
+	backend.ResponseDelay.Store(int64(200 * time.Millisecond))
+	checkSessionLasts(t, cluster.StartBalancer(t, backend), 2*time.Second)
+}
+
+// Each grpc-proxy answers only after its own next renewal.
+func TestSessionLastsBehindTwoGRPCProxies(t *testing.T) {
+	t.Parallel()
+	checkSessionLasts(t, startGRPCProxy(t, startGRPCProxy(t, cluster.StartEtcd(t))), client.DefaultTTL)
+}
+
+func checkSessionLasts(t *testing.T, endpoint string, ttl time.Duration) {
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttl})
+	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
+	select {
+	case <-session.Context().Done():
+		t.Fatalf("the session with TTL %v has ended: %v", ttl, context.Cause(session.Context()))
+	case <-time.After(25 * time.Second):
+	}
+}

@@ -39,6 +39,8 @@ _BYPASS_FRACTION = 0.05
 _MAX_BYPASS_COUNT = 64
 # grpc-proxy answers a renewal after up to a third of the TTL plus 0.5 s, and the remaining TTL is rounded down to seconds.
 # Up to _MAX_POLLED_TTL, that sum exceeds _STOP_FRACTION, so the remaining TTL is also read after every _TTL_POLL_FRACTION.
+# With a longer TTL, that starts at _LATE_FRACTION: behind a second grpc-proxy, a response can be a further period old.
+_LATE_FRACTION = 0.5
 _MAX_POLLED_TTL = 3
 _TTL_POLL_FRACTION = 0.05
 
@@ -132,8 +134,10 @@ class _RenewalStream:
         if not self._probe_ttl or read_clock() < self._poll_time:
             return
         for lease, _ in self.unanswered.copy().values():
+            if lease.context.get_cause():
+                continue
             self._poll_time = read_clock() + _TTL_POLL_FRACTION * lease.ttl
-            if lease.ttl <= _MAX_POLLED_TTL and lease not in self._polled_leases:
+            if (lease.ttl <= _MAX_POLLED_TTL or lease.get_time_until(_LATE_FRACTION) <= 0) and lease not in self._polled_leases:
                 self._polled_leases.add(lease)
                 _read_remaining_ttl(self._link, self._metadata, lease, functools.partial(self._polled_leases.discard, lease))
 
