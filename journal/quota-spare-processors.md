@@ -22,5 +22,6 @@ The longest renewal in a burst of `Lock` calls took 1.0 s instead of 0.3.
 
 **What remains.** A leader that exhausts its quota pauses for the rest of each period, and its idle followers can replace it as slow.
 That happened once per run, without a failed call of the light client: at one core only with both kinds of range at once. Commit 0f4185e kept its leader at 0.5 and 1 core.
+`TestKnownIssueLargeReadsUnderCPUQuotaReplaceLeader` shows it at 0.25.
 
 **Tests.** `TestPasswordHashesUnderCPUQuotaDoNotDelayReads` failed before. `TestProcessorCountFollowsQuota` checks the count.

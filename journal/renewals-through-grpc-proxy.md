@@ -17,7 +17,7 @@ A renewal of lease 0 identifies grpc-proxy: it answers with TTL -1, and etcd wit
 
 ## Three further faults
 
-The last was found by another tester (a model) that wrote none of the code.
+The first two were recorded limits of the fix above. The last was found by another tester (a model) that wrote none of the code.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -52,6 +52,8 @@ Isolated leases rely on the same proof. Python trusted the probe of another stre
 
 A tester (a model) that wrote none of the code found that neither package connected with auth. grpc-proxy reports auth errors with the code `Unknown`, so a probe without a token failed, and the client closed the link during its login.
 Both packages now restore the code from the message. Leases still expire there, as those of `etcdctl` do: grpc-proxy renews them without the client's token.
+
+**Cost.** A look-up of the message for each error with the code `Unknown`.
 
 **Tests.** `TestClientLogsInThroughGRPCProxy`, `test_client_logs_in_through_grpc_proxy`.
 
