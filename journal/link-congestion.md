@@ -110,4 +110,20 @@ A lasting rise of 500 ms with 5% loss caused 2,541 to 2,799 timeouts, against 1,
 
 **Failed attempt.** Ending the limits when a quarter of the lossy connections answer promptly left 1,586 timeouts. It also released a full link with a queue of 20 ms, which cost 14 leases.
 
-**Tests.** rpc: `EquallyDelayedProbesEndPacing`, `ConstantDelayAfterBacklogIsFullQueue`, `KnownIssueRandomLossAfterSurgeCountsAsCongestion`.
+**Tests.** rpc: `EquallyDelayedProbesEndPacing`, `ConstantDelayAfterBacklogIsFullQueue`, `KnownIssueRandomLossAfterSurgeCountsAsCongestion`, `KnownIssueLatencyJumpAfterSurgeCountsAsCongestion`.
+
+## Failed attempts for C-core clients
+
+These clients [tolerate no stream limit](stream-limit-breaks-grpcio.md). A GOAWAY at the start of a congestion moves their further calls to a new connection, and leaves the renewals alone on the old one.
+
+| Sessions lost of 80 | grpcio 1.83; 1,200 reads/s on 150 KB/s | `KnownIssueSmallCallsOfCCoreClientsOnFullLinkEndSessions` |
+|---|---|---|
+| No change | 56 | Not run |
+| GOAWAY | 24 | 2 and 6, at 87 calls/s |
+| With a byte window for the new connection | 30 | 4 |
+| With the smallest receive buffer and paused reads for it instead | 12 and 15 | 0, at 21 calls/s |
+| With both | 19 | 0, at 21 calls/s |
+| Paused reads, and the GOAWAY at the first overdue probe | 8 and 11 | Not run |
+
+Each figure is one run. None was kept: grpcio still loses leases, and paused reads cost three quarters of the test's remaining goodput. The GOAWAY alone was not tested for the order of a client's writes, or with healthy clients.
+The test's clients are grpc-go with another user agent, so it can pass while grpcio fails.

@@ -34,7 +34,8 @@ There are now two windows. One has the reads of single keys, and the ranges of a
 | 0.7 MB/s | 0 | 15 |
 | 2 MB/s, eight tests at once beside 24 busy loops on four cores | 0 to 34; six below 10 | 5 to 39; **two below 10** |
 
-**Failed attempt.** Withholding the credit of reads that timed out shrank the windows 2 s too late, and changed nothing.
+**Failed attempts.** Withholding the credit of reads that timed out shrank the windows 2 s too late, and changed nothing.
+A lane's base latency can still include the queue. Capping it at 500 ms gave 13 to 15 reads a second at 1 MB/s, but left one of eight contended runs below 10, against none in another series without the cap.
 
 **Cost.** After such a response, a burst of large reads needs more round trips, and a client's first separate range can wait for a scan. Neither was measured.
 

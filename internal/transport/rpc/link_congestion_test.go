@@ -186,3 +186,12 @@ func TestConstantDelayAfterBacklogIsFullQueue(t *testing.T) {
 		}
 	}
 }
+
+// The limits last for one round trip, in which calls time out.
+func TestKnownIssueLatencyJumpAfterSurgeCountsAsCongestion(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if detectCongestion(lightTraffic, trafficPhase{time.Second, time.Millisecond, 0}, latencyJump) {
+		t.Error("congestion is true, expected false")
+	}
+}
