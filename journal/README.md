@@ -109,6 +109,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
 | [large-reads-starve-writes](large-reads-starve-writes.md) | Large reads starved a proxy's writes |
+| [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
 | [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |

@@ -36,6 +36,7 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 		_, err := r.waitForProposal(ctx, newChangeCommand(change, nil))
 		switch {
 		case errors.Is(err, raft.ErrChangeInProgress):
+			time.Sleep(retryInterval)
 		case errors.Is(err, raft.ErrQuorumAtRisk) && quorumCheckCount < maxQuorumChecks:
 			quorumCheckCount++
 			time.Sleep(retryInterval)
