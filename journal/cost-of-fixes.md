@@ -39,3 +39,24 @@ The same method, with `0f4185e` and `7fb9453`.
 | `--tls --auth -- get --hot-keys` | 915, 911, 883 | 822, 862, 935 | -5%; the ranges overlap |
 | `--topology deployed -- put --value-size 16` | 237, 255, 237 | 177, 163, 192 | **-25%** |
 | `--topology aggregated -- put --value-size 16` | 199, 176, 236 | 82, 84, 93 | **-58%** |
+
+## With windows for watch events, and the whole fleet
+
+The same method, with `0f4185e` and `0d5bc36`. The host withheld CPU time during the first run of `0d5bc36`.
+
+| Arguments | `0f4185e` | `0d5bc36` | Change of the median |
+|---|---|---|---|
+| `--tls --auth -- put --value-size 16` | 350, 393, 402 | 317, 360, 376 | -8%, within the earlier range |
+| `--tls --auth -- get --hot-keys` | 878, 903, 897 | 517, 885, 908 | -1%, within the earlier range |
+| `--topology deployed -- put --value-size 16` | 207, 220, 248 | 141, 177, 188 | **-19%** |
+| `--topology aggregated -- put --value-size 16` | 193, 177, 214 | 87, 93, 98 | **-52%** |
+
+`fleet` ran at scale 1, with `--topology direct --server-cores 0-14 --client-cores 15-31 -- fleet --duration 10s --warmup 3s`.
+Every run served 344,000 requests/s without a violation, a refusal, an error or a lost lease.
+
+| Figure | `0f4185e` | `0d5bc36` |
+|---|---|---|
+| Read p99 in ms | 18, 12, 12 | 23, 16, 18 |
+| Lock p99 in ms | 20, 12, 14 | 21, 16, 16 |
+| Watch p99 in ms | 54, 45, 48 | 61, 53, 52 |
+| Replicas' CPU time per request in µs | 38.7, 39.8, 39.5 | 39.7, 40.6, 40.5 |

@@ -45,3 +45,8 @@ A group also has no pipe if it exceeds the guard's descriptors, or if `/proc` hi
 
 **Tests.** `TestLockCommandSparesProcessWithReusedID`, `TestGuardKillsMoreGroupsThanItHasDescriptors`, `TestLockCommandKillsDescendantThatProcHides`, `TestLockCommandKillsRespawningDescendant`, `TestLockCommandFindsRespawningDescendantOfKilledGuard`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`, `TestLockIsHeldUntilDescendantOfOtherUserEnds`.
 `TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard` show what remains.
+
+## An ID that is reused during a scan
+
+Open. Under `hidepid`, another tester forced the reuse of a group's ID between the listing and the binding of one scan, and an unrelated job was killed in 4 of 24 runs.
+The pipe stays armed, because it is dropped only when its group is empty. Disarming the pipe of each ID that a scan no longer lists has not been tried.

@@ -30,3 +30,6 @@ Beside a backlog of responses, events keep a quarter of the link. The reads now 
 Without its exemption of the watching client, `SlowRackProxy` passed twice with the first fix, and then failed in a whole run on a busy machine:
 behind a rack proxy's link of 256 kbit/s, which also carries that proxy's upstream traffic, two of the client's writes were acknowledged in a minute.
 The cause is not established. The exemption and `TestKnownIssueWatchEventsOnNarrowLinkDelayResponses` therefore stay.
+
+Another tester found that events get only about 64 KiB per turnover of an output of 1 MiB. Beside 16 readers, a watch got 623 of 1,800 events and was canceled, against at most 7 on `0f4185e`.
+No further fix has been tried: `TestKnownIssueManyLargeReadsStarveWatchOfTheirClient`.

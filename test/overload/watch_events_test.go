@@ -59,12 +59,25 @@ func TestResponsesOvertakeWatchEventsOnNarrowLink(t *testing.T) {
 }
 
 func TestLargeReadsOnNarrowLinkStarveNoWatchOfTheirClient(t *testing.T) {
+	watchBesideLargeReads(t, 8, func(hasAllEvents func() bool) { testutil.WaitUntil(t, "all events have arrived", hasAllEvents) })
+}
+
+func TestKnownIssueManyLargeReadsStarveWatchOfTheirClient(t *testing.T) {
+	testutil.ExpectFailure(t)
+	watchBesideLargeReads(t, 40, func(hasAllEvents func() bool) {
+		if time.Sleep(10 * time.Second); !hasAllEvents() {
+			t.Error("events are missing 10 s after the last put, expected all")
+		}
+	})
+}
+
+func watchBesideLargeReads(t *testing.T, readerCount int, checkEvents func(hasAllEvents func() bool)) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
 	}
 	// The events need 4% of the link.
-	const linkBytesPerSecond, readBytes, readerCount, eventBytes, eventRate, seconds = 500_000, 100_000, 8, 1000, 20, 5
+	const linkBytesPerSecond, readBytes, eventBytes, eventRate, seconds = 500_000, 100_000, 1000, 20, 5
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	writer, address := c.NewClient(), c.StartProxy().ClientAddress
 	testutil.RequireResult(writer.Put(t.Context(), "large", strings.Repeat("v", readBytes)))(t)
@@ -92,5 +105,5 @@ func TestLargeReadsOnNarrowLinkStarveNoWatchOfTheirClient(t *testing.T) {
 		time.Sleep(time.Second / eventRate)
 		testutil.RequireResult(writer.Put(t.Context(), "key", strings.Repeat("v", eventBytes)))(t)
 	}
-	testutil.WaitUntil(t, "all events have arrived", func() bool { return eventCount.Load() == eventRate*seconds })
+	checkEvents(func() bool { return eventCount.Load() == eventRate*seconds })
 }
