@@ -28,9 +28,9 @@ It now reads them during the start, and the same run passes. `TestSeedsWithStrea
 **Tests.** `TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit`, `TestOpenAppliesLogAboveMaxRecoveredBytes`, `TestOpenDoesNotCopyEntriesBeforeSnapshot`, `TestReadRecoveredReturnsOmittedCommands`,
 `TestReadRecoveredAcceptsBatchWithTruncatedPadding`, `TestOpenDoesNotCopyUnusableEntriesOfDamagedLog` and `TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog`.
 
-## What remains
+## A long damaged log
 
-The uncommitted entries, and the intact part of a damaged log, are still loaded whole. The repair writes that part again as one batch.
+The intact part of a damaged log was still loaded whole. The repair encoded it as one batch, and copied that to write it.
 One of three replicas wrote values of 100 KB with `--history-size=8MiB`, and then started with a limit of 128 MiB. The damage was in the fifth batch from the end. One run each:
 
 | Puts, and the limit under which they were written | Peak of the start |
@@ -40,5 +40,14 @@ One of three replicas wrote values of 100 KB with `--history-size=8MiB`, and the
 | 500 under 4 GiB | **170 MiB** |
 | 1,000 under 4 GiB | **317 MiB**; 103 without the damage |
 
-No fix was tried. `TestKnownIssueRepairOfLongLogExceedsMemoryLimit` reaches 202 MiB, and passes with 100 if the damage is omitted.
+**Fix.** A long damaged log is applied in parts like any other, and the repair copies one part per batch. The new segment still gets its name only when it is complete and synced.
+
+**Cost.** One more read of the intact part.
+
+**Tests.** `TestRepairOfLongLogStaysWithinMemoryLimit` reached 202 MiB before, and now 93 to 99. `TestRepairWithOmittedCommandsIsAtomic` crashes and fails each operation of the repair.
+1,200 simulator seeds passed with a small `MaxRecoveredBytes` forced at every start.
+
+## What remains
+
+The uncommitted entries are still loaded whole.
 With the default history of 4 GiB of memory, the last row reached 141 to 144 MiB without any damage: the log then has no compaction, so the history itself is 100 MB.

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueRepairOfLongLogExceedsMemoryLimit(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestRepairOfLongLogStaysWithinMemoryLimit(t *testing.T) {
 	if memory.IsRaceBuild() {
 		t.Skip("the race detector's shadow memory is outside the heap")
 	}

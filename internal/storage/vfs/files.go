@@ -84,13 +84,21 @@ func ReadBlocks(fileSystem FS, path string, startOffset, endOffset int, buffer [
 
 // ReplaceFile atomically and durably replaces path by content, padded with zeros to whole blocks.
 func ReplaceFile(fileSystem FS, path string, content []byte) error {
+	blocks := AllocateBlocks(len(content))
+	copy(blocks, content)
+	return ReplaceFileFunc(fileSystem, path, func(file File) error {
+		_, err := file.WriteAt(blocks, 0)
+		return err
+	})
+}
+
+// ReplaceFileFunc atomically and durably replaces path by what writeContent writes to an empty file.
+func ReplaceFileFunc(fileSystem FS, path string, writeContent func(File) error) error {
 	file, err := fileSystem.CreateFile(path + TemporarySuffix)
 	if err != nil {
 		return err
 	}
-	blocks := AllocateBlocks(len(content))
-	copy(blocks, content)
-	if _, err = file.WriteAt(blocks, 0); err == nil {
+	if err = writeContent(file); err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {

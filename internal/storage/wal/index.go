@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,7 @@ import (
 const (
 	// extentBytes is the length at which an extent takes no further batch.
 	extentBytes = 512 << 10
-	// maxReadBytes excludes a batch that would overflow a peer's send queue. Recovery from damage writes the whole log as one batch.
+	// maxReadBytes excludes a batch that would overflow a peer's send queue. Recovery from damage can write the whole log as one batch.
 	maxReadBytes = 32 << 20
 	// MinLocatedBytes is the length of Entry.Data from which LocateData finds an entry.
 	MinLocatedBytes = 2 << 10
@@ -141,7 +142,7 @@ func (l *Log) ReadEntries(firstIndex, maxIndex uint64) ([]raft.Entry, error) {
 
 // ReadRecovered returns one or more leading elements of recovered, a part of Recovered.Entries, with their Data. It must precede Prepare.
 func (l *Log) ReadRecovered(recovered []raft.Entry) ([]raft.Entry, error) {
-	entries, err := l.readExtent(recovered[0].Index, recovered[len(recovered)-1].Index, math.MaxInt)
+	entries, err := cmp.Or(l.damagedLog, l).readExtent(recovered[0].Index, recovered[len(recovered)-1].Index, math.MaxInt)
 	hasSamePosition := func(left, right raft.Entry) bool { return left.Index == right.Index && left.Term == right.Term }
 	if err == nil && (len(entries) == 0 || !slices.EqualFunc(entries, recovered[:min(len(entries), len(recovered))], hasSamePosition)) {
 		return nil, fmt.Errorf("the %d entries from index %d differ from the recovered ones", len(entries), recovered[0].Index)

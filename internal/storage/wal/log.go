@@ -53,6 +53,8 @@ type Log struct {
 
 	// prepare performs the writes that recovery found necessary. It is nil once it has run.
 	prepare func() error
+	// damagedLog reads the intact entries of the segments that prepare replaces. It is nil unless Open omitted their Data.
+	damagedLog *Log
 	// err fails every write. The first I/O error stays, because the file's content is then unknown.
 	err     error
 	current *segmentFile
@@ -71,10 +73,6 @@ type Log struct {
 // Open reads the log in directory, which need not exist, and returns its content after
 // snapshotPosition. It modifies nothing: call Prepare before the first Append.
 func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position) (*Log, Recovered, error) {
-	return openFilteredLog(fileSystem, directory, options, snapshotPosition, dataFilter{maxBytes: options.MaxRecoveredBytes})
-}
-
-func openFilteredLog(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position, filter dataFilter) (*Log, Recovered, error) {
 	names, err := fileSystem.ListDirectory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, Recovered{}, err
@@ -83,17 +81,14 @@ func openFilteredLog(fileSystem vfs.FS, directory string, options Options, snaps
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
-	filter.minIndex = snapshotPosition.Index + 1
+	filter := dataFilter{minIndex: snapshotPosition.Index + 1, maxBytes: options.MaxRecoveredBytes}
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index, &filter)
 	if err != nil {
 		return nil, Recovered{}, err
 	}
 	replayed := replaySegments(scans)
 	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
-	if recovered.OmitsCommands = filter.isLimitExceeded(); recovered.OmitsCommands && recovered.IsDamaged {
-		// The repair writes all intact entries again, as one batch.
-		return openFilteredLog(fileSystem, directory, options, snapshotPosition, dataFilter{endIndex: filter.minIndex + uint64(len(recovered.Entries))})
-	}
+	recovered.OmitsCommands = filter.isLimitExceeded() && len(recovered.Entries) > 0
 	l.sequence.Store(replayed.getLastSequence())
 
 	if replayed.lastBatch == nil || recovered.IsDamaged {
@@ -102,8 +97,14 @@ func openFilteredLog(fileSystem vfs.FS, directory string, options Options, snaps
 			l.sequence.Store(replayed.newestBatch.sequence)
 		}
 		firstBatch := newResetBatch(recovered.HardState, snapshotPosition)
-		firstBatch.entries = append(firstBatch.entries, recovered.Entries...)
-		l.prepare = func() error { return l.createFirstSegment(&firstBatch, numbers) }
+		var omittedEntries []raft.Entry
+		if recovered.OmitsCommands {
+			l.damagedLog = &Log{pool: l.pool, diskID: replayed.lastBatch.diskID, index: replayed.index}
+			omittedEntries = recovered.Entries
+		} else {
+			firstBatch.entries = append(firstBatch.entries, recovered.Entries...)
+		}
+		l.prepare = func() error { return l.createFirstSegment(&firstBatch, omittedEntries, numbers) }
 		return l, recovered, nil
 	}
 	l.diskID, l.index, l.offset = replayed.lastBatch.diskID, replayed.index, replayed.endOffset
@@ -154,21 +155,23 @@ func (l *Log) Prepare() error {
 }
 
 // createFirstSegment atomically starts a log that makes the segments with oldNumbers obsolete.
-func (l *Log) createFirstSegment(firstBatch *batch, oldNumbers []uint64) error {
+func (l *Log) createFirstSegment(firstBatch *batch, omittedEntries []raft.Entry, oldNumbers []uint64) error {
 	fileSystem, directory := l.pool.fileSystem, l.pool.directory
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return err
 	}
 	number := l.pool.allocateNumber()
-	blocks := l.encodeNextBatch(firstBatch, number, firstBatch.getEncodedBytes())
-	if err := vfs.ReplaceFile(fileSystem, l.pool.getPath(number, segmentSuffix), blocks); err != nil {
+	err := vfs.ReplaceFileFunc(fileSystem, l.pool.getPath(number, segmentSuffix), func(file vfs.File) error {
+		return l.writeFirstSegment(&segmentFile{File: file, number: number}, firstBatch, omittedEntries)
+	})
+	if err != nil {
 		return err
 	}
-	var err error
+	l.damagedLog = nil
 	if l.current, err = l.pool.openSegment(number, segmentSuffix); err != nil {
 		return err
 	}
-	if l.recordDurableBatch(firstBatch, len(blocks)); len(oldNumbers) == 0 {
+	if len(oldNumbers) == 0 {
 		return nil
 	}
 	var oldNames []string
@@ -176,6 +179,25 @@ func (l *Log) createFirstSegment(firstBatch *batch, oldNumbers []uint64) error {
 		oldNames = append(oldNames, formatName(oldNumber, segmentSuffix))
 	}
 	return vfs.QuarantineFiles(fileSystem, directory, oldNames)
+}
+
+// writeFirstSegment writes b, and then copies omittedEntries from damagedLog, one extent per batch.
+// It may record the batches before their sync, because the log is unusable unless Prepare succeeds.
+func (l *Log) writeFirstSegment(segment *segmentFile, b *batch, omittedEntries []raft.Entry) error {
+	for {
+		batchBytes := b.getEncodedBytes()
+		if _, err := segment.WriteAt(l.encodeNextBatch(b, segment.number, batchBytes), int64(l.offset)); err != nil {
+			return err
+		}
+		if l.recordDurableBatch(b, batchBytes, segment.sizeBytes); len(omittedEntries) == 0 {
+			return nil
+		}
+		entries, err := l.ReadRecovered(omittedEntries)
+		if err != nil {
+			return err
+		}
+		b, omittedEntries = &batch{hardState: b.hardState, firstIndex: entries[0].Index, entries: entries}, omittedEntries[len(entries):]
+	}
 }
 
 // reopenLastSegment continues a recovered log, and releases those of numbers that are not part of it.
@@ -273,7 +295,7 @@ func (l *Log) writeBatch(b *batch) error {
 		l.err = fmt.Errorf("write batch %d: %w", b.sequence, err)
 		return l.err
 	}
-	l.recordDurableBatch(b, batchBytes)
+	l.recordDurableBatch(b, batchBytes, l.current.sizeBytes)
 	return nil
 }
 
@@ -291,9 +313,9 @@ func (l *Log) encodeNextBatch(b *batch, segmentNumber uint64, batchBytes int) []
 	return blocks[:batchBytes]
 }
 
-func (l *Log) recordDurableBatch(b *batch, batchBytes int) {
+func (l *Log) recordDurableBatch(b *batch, batchBytes, fileBytes int) {
 	l.indexMutex.Lock()
-	l.index.addBatch(b, l.offset, l.offset+batchBytes, l.current.sizeBytes)
+	l.index.addBatch(b, l.offset, l.offset+batchBytes, fileBytes)
 	l.indexMutex.Unlock()
 	if l.offset == 0 {
 		l.recycleSegments()

@@ -17,7 +17,7 @@ type Recovered struct {
 	// They are empty if the log conflicts with the snapshot or ends before it.
 	Entries []raft.Entry
 	// OmitsCommands reports that the log exceeds Options.MaxRecoveredBytes. Entries of type raft.EntryCommands
-	// may then lack their Data, which Log.ReadRecovered provides. It is never set together with IsDamaged.
+	// may then lack their Data, which Log.ReadRecovered provides.
 	OmitsCommands bool
 	// IsDamaged reports that synced data is missing. Entries then hold the intact prefix, and the
 	// log has a new disk ID. Damage to the last batch alone cannot be distinguished from a torn
@@ -47,8 +47,8 @@ type scannedBatch struct {
 
 // dataFilter selects the batches whose Data a scan keeps.
 type dataFilter struct {
-	// Batches that end before minIndex are not needed, nor are those that start at or after an endIndex that is not 0.
-	minIndex, endIndex uint64
+	// Batches that end before minIndex are not needed.
+	minIndex uint64
 	// Once neededBytes exceeds a maxBytes that is not 0, only batches with a membership are kept.
 	maxBytes, neededBytes int64
 }
@@ -57,7 +57,7 @@ func (f *dataFilter) isLimitExceeded() bool { return f.maxBytes != 0 && f.needed
 
 // detachData replaces the Data of b's entries by copies, or that of all by nil.
 func (f *dataFilter) detachData(b *batch) {
-	isKept := b.firstIndex+uint64(len(b.entries)) > f.minIndex && (f.endIndex == 0 || b.firstIndex < f.endIndex)
+	isKept := b.firstIndex+uint64(len(b.entries)) > f.minIndex
 	if isKept {
 		for index := range b.entries {
 			f.neededBytes += int64(len(b.entries[index].Data))

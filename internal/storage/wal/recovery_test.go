@@ -1,13 +1,16 @@
 package wal
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"quorate/internal/raft"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 func countDataBytes(entries []raft.Entry) (byteCount int64) {
@@ -15,6 +18,13 @@ func countDataBytes(entries []raft.Entry) (byteCount int64) {
 		byteCount += int64(len(entries[index].Data))
 	}
 	return byteCount
+}
+
+func readAllRecovered(t *testing.T, log *Log, recovered Recovered) (entries []raft.Entry) {
+	for len(entries) < len(recovered.Entries) {
+		entries = append(entries, testutil.RequireResult(log.ReadRecovered(recovered.Entries[len(entries):]))(t)...)
+	}
+	return entries
 }
 
 // The logs have replaced entries, empty batches, and batches that cross or exceed scanWindowBytes.
@@ -49,11 +59,7 @@ func TestReadRecoveredReturnsOmittedCommands(t *testing.T) {
 		if dataBytes := countDataBytes(recovered.Entries); !recovered.OmitsCommands || dataBytes > options.MaxRecoveredBytes {
 			t.Fatalf("seed %d: OmitsCommands is %t with %d bytes, expected true and at most %d", seed, recovered.OmitsCommands, dataBytes, options.MaxRecoveredBytes)
 		}
-		var actual []raft.Entry
-		for len(actual) < len(recovered.Entries) {
-			actual = append(actual, testutil.RequireResult(log.ReadRecovered(recovered.Entries[len(actual):]))(t)...)
-		}
-		if !areEntriesEqual(actual, expected[snapshot.Index:]) {
+		if actual := readAllRecovered(t, log, recovered); !areEntriesEqual(actual, expected[snapshot.Index:]) {
 			t.Fatalf("seed %d: the %d entries after index %d differ from the appended ones", seed, len(actual), snapshot.Index)
 		}
 	}
@@ -72,9 +78,53 @@ func TestMaxRecoveredBytesKeepsMembershipsAndDamagedLog(t *testing.T) {
 		t.Fatalf("Open returned %+v and %v, expected OmitsCommands and all memberships", recovered, err)
 	}
 	damageBatch(t, memory, 20, batchHeaderBytes)
-	_, recovered, err = Open(memory, testDirectory, options, raft.Position{})
-	if err != nil || recovered.OmitsCommands || !recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[:19]) {
+	log, recovered, err := Open(memory, testDirectory, options, raft.Position{})
+	if err != nil || !recovered.OmitsCommands || !recovered.IsDamaged || !areEntriesEqual(readAllRecovered(t, log, recovered), entries[:19]) {
 		t.Fatalf("Open returned %+v and %v, expected damage after 19 complete entries", recovered, err)
+	}
+}
+
+// Each operation of the repair is preceded by a crash of a copy, and fails once.
+func TestRepairWithOmittedCommandsIsAtomic(t *testing.T) {
+	const snapshotIndex, intactCount = 3, 27
+	original, _, entries := writeLog(t)
+	damageBatch(t, original, intactCount+1, batchHeaderBytes)
+	options, snapshot := Options{SegmentBytes: testOptions.SegmentBytes, MaxRecoveredBytes: 1}, raft.Position{Index: snapshotIndex, Term: 1}
+	hardState := raft.HardState{Term: 1, Vote: 30, Commit: intactCount}
+	requireEntriesAfterCrash := func(memory *memfs.FS, lastIndex int) Recovered {
+		clone := memory.Clone()
+		clone.Crash()
+		_, recovered := openLog(t, clone, snapshot)
+		if recovered.HardState != hardState || !areEntriesEqual(recovered.Entries, entries[snapshotIndex:lastIndex]) {
+			t.Fatalf("recovered %+v with %d entries, expected %+v with %d", recovered.HardState, len(recovered.Entries), hardState, lastIndex-snapshotIndex)
+		}
+		return recovered
+	}
+	for failureIndex := 1; ; failureIndex++ {
+		memory, operationCount := original.Clone(), 0
+		log, _, err := Open(memory, testDirectory, options, snapshot)
+		testutil.RequireNoError(t, err)
+		memory.SetFaultHook(func(memfs.Operation, string) error {
+			requireEntriesAfterCrash(memory, intactCount)
+			if operationCount++; operationCount == failureIndex {
+				return syscall.EIO
+			}
+			return nil
+		})
+		err = log.Prepare()
+		memory.SetFaultHook(nil)
+		if requireEntriesAfterCrash(memory, intactCount); errors.Is(err, syscall.EIO) {
+			continue
+		}
+		testutil.RequireNoError(t, err)
+		if actual := testutil.RequireResult(log.ReadEntries(snapshotIndex+1, intactCount))(t); !areEntriesEqual(actual, entries[snapshotIndex:intactCount]) {
+			t.Fatalf("ReadEntries returned %d entries that differ from the intact ones", len(actual))
+		}
+		testutil.RequireNoError(t, log.Append(hardState, entries[intactCount:]))
+		if recovered := requireEntriesAfterCrash(memory, len(entries)); recovered.IsDamaged {
+			t.Fatalf("the repaired log is damaged: %s", recovered.Damage)
+		}
+		return
 	}
 }
 
@@ -131,9 +181,9 @@ func TestOpenDoesNotCopyUnusableEntriesOfDamagedLog(t *testing.T) {
 		testutil.RequireNoError(t, log.Close())
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, recovered, err := Open(memory, testDirectory, options, raft.Position{})
+		log, recovered, err := Open(memory, testDirectory, options, raft.Position{})
 		runtime.ReadMemStats(&after)
-		if err != nil || !recovered.IsDamaged || recovered.OmitsCommands || !areEntriesEqual(recovered.Entries, entries[:expectedCount]) {
+		if err != nil || !recovered.IsDamaged || !areEntriesEqual(readAllRecovered(t, log, recovered), entries[:expectedCount]) {
 			t.Fatalf("base index %d: Open returned %d entries, damage %q and %v, expected %d complete entries and damage",
 				baseIndex, len(recovered.Entries), recovered.Damage, err, expectedCount)
 		}
