@@ -13,9 +13,8 @@ import (
 	"quorate/test/cluster"
 )
 
-// The leader pauses for the rest of each quota period, and its idle followers count that as its delay.
-func TestKnownIssueLargeReadsUnderCPUQuotaReplaceLeader(t *testing.T) {
-	testutil.ExpectFailure(t)
+// A leader that exhausts its quota pauses for the rest of each period, and its idle followers count that as its delay.
+func TestLargeReadsUnderCPUQuotaKeepLeader(t *testing.T) {
 	skipWithoutRoot(t)
 	t.Parallel()
 	const quotaCores, readerCount, transactionCount, putsPerTransaction = 0.25, 8, 200, 100

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cores"
@@ -16,6 +17,7 @@ type coreQueue struct {
 	mutex                    sync.Mutex
 	coreCount, freeCoreCount int
 	root                     taskTree
+	pacer                    cores.Pacer
 }
 
 func newCoreQueue(processCoreCount int) coreQueue {
@@ -42,6 +44,7 @@ func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start
 	defer q.mutex.Unlock()
 	if q.freeCoreCount > q.countDisabledCores() {
 		q.freeCoreCount--
+		q.pacer.StartWork()
 		start()
 		return
 	}
@@ -61,9 +64,23 @@ func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start
 func (q *coreQueue) releaseCore() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	idleDuration := q.pacer.FinishWork()
+	if idleDuration == 0 {
+		q.assignCoreLocked()
+		return
+	}
+	time.AfterFunc(idleDuration, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.assignCoreLocked()
+	})
+}
+
+func (q *coreQueue) assignCoreLocked() {
 	if len(q.root.ids) == 0 || q.freeCoreCount < q.countDisabledCores() {
 		q.freeCoreCount++
 	} else {
+		q.pacer.StartWork()
 		q.root.removeTask()()
 	}
 }

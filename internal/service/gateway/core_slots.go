@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"sync"
+	"time"
 
 	"quorate/internal/platform/cores"
 )
@@ -16,6 +17,7 @@ type coreSlots struct {
 	// Each signal of grants passes a slot to one waiter.
 	grants                                sync.Cond
 	slotCount, freeSlotCount, waiterCount int
+	pacer                                 cores.Pacer
 }
 
 func newCoreSlots(coreCount int) *coreSlots {
@@ -37,11 +39,25 @@ func (s *coreSlots) acquireSlot() {
 		s.waiterCount++
 		s.grants.Wait()
 	}
+	s.pacer.StartWork()
 }
 
 func (s *coreSlots) releaseSlot() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	idleDuration := s.pacer.FinishWork()
+	if idleDuration == 0 {
+		s.assignSlotLocked()
+		return
+	}
+	time.AfterFunc(idleDuration, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.assignSlotLocked()
+	})
+}
+
+func (s *coreSlots) assignSlotLocked() {
 	if s.waiterCount == 0 || s.freeSlotCount < s.countDisabledSlots() {
 		s.freeSlotCount++
 	} else {
