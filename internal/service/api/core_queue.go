@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cores"
+	"quorate/internal/platform/eventloop"
 )
 
 // readCoreShare is the share of the cores that large reads may use.
@@ -17,7 +18,7 @@ type coreQueue struct {
 	mutex                    sync.Mutex
 	coreCount, freeCoreCount int
 	root                     taskTree
-	pacer                    cores.Pacer
+	pacer                    eventloop.QuotaPacer
 }
 
 func newCoreQueue(processCoreCount int) coreQueue {

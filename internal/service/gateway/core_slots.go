@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/cores"
+	"quorate/internal/platform/eventloop"
 )
 
 const slotsPerCore = 0.5
@@ -17,7 +18,7 @@ type coreSlots struct {
 	// Each signal of grants passes a slot to one waiter.
 	grants                                sync.Cond
 	slotCount, freeSlotCount, waiterCount int
-	pacer                                 cores.Pacer
+	pacer                                 eventloop.QuotaPacer
 }
 
 func newCoreSlots(coreCount int) *coreSlots {

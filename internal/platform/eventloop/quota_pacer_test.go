@@ -1,4 +1,4 @@
-package cores
+package eventloop
 
 import (
 	"math"
@@ -9,7 +9,7 @@ import (
 func TestPacerLimitsWorkToShareOfQuota(t *testing.T) {
 	const quota, sliceDuration = 0.25, time.Millisecond
 	for otherShare, expectedShare := range map[float64]float64{0: maxProcessShare, 0.3: maxProcessShare - 0.3, 0.65: minWorkShare} {
-		var pacer Pacer
+		var pacer QuotaPacer
 		var now, workTime time.Duration
 		recordUsage := func(wasWorking bool) time.Duration {
 			return pacer.recordUsage(quota, now, workTime+time.Duration(otherShare*quota*float64(now)), wasWorking)

@@ -1,9 +1,10 @@
-package cores
+package eventloop
 
 import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 )
 
 const (
@@ -17,29 +18,29 @@ const (
 	minIdleDuration = 10 * time.Millisecond
 )
 
-// Pacer delays the work of one slot, so that it does not exhaust a small CPU quota. The kernel would
+// QuotaPacer delays the work of one slot, so that it does not exhaust a small CPU quota. The kernel would
 // stop all threads until the next period, including consensus. The caller serializes the calls.
-type Pacer struct {
+type QuotaPacer struct {
 	sampleTime, processCPUTime time.Duration
 	// These are the durations after which maxProcessShare and minWorkShare cover the CPU time used so far.
 	processBacklog, workBacklog time.Duration
 }
 
 // StartWork records that the slot is assigned.
-func (p *Pacer) StartWork() { p.sampleUsage(false) }
+func (p *QuotaPacer) StartWork() { p.sampleUsage(false) }
 
 // FinishWork returns the duration for which the slot must stay unused, at most quotaPeriod.
-func (p *Pacer) FinishWork() (idleDuration time.Duration) { return p.sampleUsage(true) }
+func (p *QuotaPacer) FinishWork() (idleDuration time.Duration) { return p.sampleUsage(true) }
 
-func (p *Pacer) sampleUsage(wasWorking bool) (idleDuration time.Duration) {
-	quota := GetQuota()
+func (p *QuotaPacer) sampleUsage(wasWorking bool) (idleDuration time.Duration) {
+	quota := cores.GetQuota()
 	if quota == 0 || quota >= minUnpacedQuota {
 		return 0
 	}
 	return p.recordUsage(quota, clock.ReadMonotonic(), clock.ReadProcessCPUTime(), wasWorking)
 }
 
-func (p *Pacer) recordUsage(quota float64, now, processCPUTime time.Duration, wasWorking bool) (idleDuration time.Duration) {
+func (p *QuotaPacer) recordUsage(quota float64, now, processCPUTime time.Duration, wasWorking bool) (idleDuration time.Duration) {
 	elapsed, processUsage := now-p.sampleTime, processCPUTime-p.processCPUTime
 	p.sampleTime, p.processCPUTime = now, processCPUTime
 	var workUsage time.Duration
