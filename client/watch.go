@@ -47,6 +47,9 @@ type watcher struct {
 	// verifier is set with needsProgress. It checks every stream except a first one on verifiedLink.
 	verifier     historyVerifier
 	verifiedLink *link
+	// nextResyncTime is the earliest readClock time at which runWatcher returns rpctypes.ErrCompacted again.
+	// Behind etcd's grpc-proxy, a lasting refusal takes that form.
+	nextResyncTime time.Duration
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
 }
@@ -109,6 +112,10 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		}
 		return err
 	})
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		sleepUnlessDone(ctx, w.nextResyncTime-readClock())
+		w.nextResyncTime = readClock() + pollInterval
+	}
 	return cmp.Or(limitErr, err)
 }
 

@@ -68,6 +68,8 @@ type stream struct {
 	needsProgress   bool
 	isHandingOver   bool
 	wasAuthorized   bool
+	// hasDelayedRefusal is set by delayFirstRefusal.
+	hasDelayedRefusal bool
 	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
 	isVersion1Proxy bool
 }
@@ -305,6 +307,7 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 		// The shard may never reach a revision of a former cluster.
 		r.minPosition = 0
 	}
+	s.delayFirstRefusal(r)
 	s.answerRequests()
 }
 
@@ -378,6 +381,9 @@ func (r *request) checkAccess() error {
 }
 
 func (s *stream) answerCreate(r *request) {
+	if r.selector.Key == grpcProxyLeaderKey {
+		s.shard.hub.grpcProxyConnections.addConnection(s.transport.GetConnectionID())
+	}
 	s.replaceLateGrant(nil)
 	err := r.checkAccess()
 	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
@@ -391,16 +397,27 @@ func (s *stream) answerCreate(r *request) {
 		return
 	}
 	r.releaseGrant(s.shard.flushQueue)
+	revision, _ := s.shard.reader.GetRevisions()
+	revision = max(revision, r.approval.Revision)
 	switch _, isRefusal := errors.AsType[RefusalError](err); {
 	case !isRefusal:
 		s.finishStream(err)
 	case s.wasAuthorized && isCredentialRefusal(err):
 		// A stream's metadata cannot change, so the client must open another one with a new token.
 		s.finishStream(ErrPermissionsChanged)
+	case s.hasGRPCProxyOptions(r) && s.hasGRPCProxyConnection():
+		s.refuseAsCompacted(r, revision, err)
 	default:
-		revision, _ := s.shard.reader.GetRevisions()
-		s.sendControl(max(revision, r.approval.Revision), wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
+		s.sendControl(revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
 	}
+}
+
+func (s *stream) allocateWatchID() (watchID int64) {
+	for isTaken := true; isTaken; s.nextWatchID++ {
+		watchID = s.nextWatchID
+		_, isTaken = s.findWatcher(watchID)
+	}
+	return watchID
 }
 
 func (s *stream) addWatcher(r *request) {
@@ -412,9 +429,8 @@ func (s *stream) addWatcher(r *request) {
 	if w.nextRevision == 0 {
 		w.nextRevision = revision + 1
 	}
-	for isTaken := r.id == 0; isTaken; s.nextWatchID++ {
-		w.id = s.nextWatchID
-		_, isTaken = s.findWatcher(w.id)
+	if r.id == 0 {
+		w.id = s.allocateWatchID()
 	}
 	if s.watchers == nil {
 		s.watchers = make([]*watcher, 0, watchersPerAllocation)

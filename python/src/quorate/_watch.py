@@ -7,8 +7,8 @@ import threading
 from collections.abc import Callable, Iterator
 
 from . import _etcd_pb2 as pb
-from ._connection import Connection
-from ._context import Context
+from ._connection import MAX_RETRY_DELAY, Connection
+from ._context import Context, read_clock
 from ._link import Link, Metadata
 from ._outcome import is_overload, is_watch_limit
 from .errors import ClusterChangedError, CompactedError, RequestError
@@ -30,6 +30,8 @@ class Watcher:
     verified_link: Link | None = None
     #: Set once read_revision, in any thread, has detected a restore.
     _rollback_message: str = ""
+    #: The earliest time at which follow_changes raises CompactedError again. Behind etcd's grpc-proxy, a lasting refusal takes that form.
+    _next_resync_time: float = 0.0
 
     def follow_changes(self, context: Context, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> None:
         """Pass whole revisions, or no changes for a progress notice, to handle_changes until it returns True."""
@@ -81,8 +83,13 @@ class Watcher:
                     link.restarted_calls.discard(marker)
             raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
 
-        if refusal := self.connection.retry_attempts(context, follow_stream):
-            raise refusal
+        try:
+            if refusal := self.connection.retry_attempts(context, follow_stream):
+                raise refusal
+        except CompactedError:
+            context.sleep_unless_ended(self._next_resync_time - read_clock())
+            self._next_resync_time = read_clock() + MAX_RETRY_DELAY
+            raise
 
     def read_revision(self, context: Context) -> int:
         """Return the store's revision. Raise ClusterChangedError if it has decreased: a restore of etcd can keep the cluster ID."""
@@ -153,12 +160,13 @@ def wait_for_release(connection: Connection, context: Context, held: pb.KeyValue
     def is_released(current: pb.KeyValue) -> bool:
         return current.create_revision != held.create_revision or (not ignores_lease and current.lease_id != held.lease_id)
 
+    watcher = Watcher(connection, held.key, revision)
     while True:
         try:
-            Watcher(connection, held.key, revision).follow_changes(context, lambda changes: any(map(is_released, changes)))
+            watcher.follow_changes(context, lambda changes: any(map(is_released, changes)))
             return
         except CompactedError:
             response = connection.read_range(context, pb.RangeRequest(key=held.key))
             if all(map(is_released, response.key_values)):
                 return
-            revision = response.header.revision
+            watcher.revision = response.header.revision

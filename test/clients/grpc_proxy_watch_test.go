@@ -1,0 +1,131 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quorate/client"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// grpc-proxy carries all watches on one stream with the token of the first, so those of root depend on the access of worker.
+func TestWatchesBehindGRPCProxyEndAfterLossOfAccess(t *testing.T) {
+	t.Parallel()
+	for name, revokeAccess := range map[string]func(*cluster.Cluster, *clientv3.Client) (any, error){
+		"password": func(_ *cluster.Cluster, root *clientv3.Client) (any, error) {
+			return root.UserChangePassword(root.Ctx(), "worker", "changed")
+		},
+		"permission through a proxy": func(_ *cluster.Cluster, root *clientv3.Client) (any, error) {
+			return root.RoleRevokePermission(root.Ctx(), "worker", "jobs/", "jobs0")
+		},
+		"tokens": func(c *cluster.Cluster, _ *clientv3.Client) (any, error) {
+			return c.RunQuorate("revoke", "tokens", "--user", "root:root")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+			upstream := c.GetEndpoints()[0]
+			if strings.HasSuffix(name, "proxy") {
+				upstream = c.StartProxy().ClientAddress
+			}
+			enableAuth(t, c.NewClient())
+			root, endpoint := logInUser(t, c, "root"), startGRPCProxy(t, upstream)
+			stockWatch := logInUser(t, c, "worker", endpoint).Watch(ctx, "jobs/stock", clientv3.WithCreatedNotify())
+			<-stockWatch
+			store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, Username: "root", Password: "root"})
+			cache := testutil.RequireResult(store.NewCache(ctx, "jobs/"))(t)
+			watchResult, firstEvent := startPackageWatch(ctx, store, "jobs/a")
+			updateCache := func() {
+				revision := testutil.RequireResult(root.Put(ctx, "jobs/a", ""))(t).Header.Revision
+				testutil.WaitUntil(t, "the cache has the write", func() bool { return cache.GetStatus().Revision >= revision })
+			}
+			updateCache()
+			<-firstEvent
+			testutil.RequireResult(revokeAccess(c, root))(t)
+			requireErrorIs(t, new(<-stockWatch).Err(), rpctypes.ErrCompacted)
+			requireErrorIs(t, <-watchResult, rpctypes.ErrCompacted)
+			// The cache can get the first write by its listing.
+			updateCache()
+			updateCache()
+		})
+	}
+}
+
+// startPackageWatch watches key after revision 1. firstEvent is closed at the first event, or at the end of the watch.
+func startPackageWatch(ctx context.Context, store *client.Client, key string) (result chan error, firstEvent chan struct{}) {
+	result, firstEvent = make(chan error, 1), make(chan struct{})
+	reportEvent := sync.OnceFunc(func() { close(firstEvent) })
+	go func() {
+		defer reportEvent()
+		result <- store.Watch(ctx, key, "", 1, func(events []*mvccpb.Event, _ int64) error {
+			if len(events) > 0 {
+				reportEvent()
+			}
+			return nil
+		})
+	}()
+	return result, firstEvent
+}
+
+// After a reconnection, a resumed watch of grpc-proxy can precede its watch of __lostleader.
+func TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableAuth(t, c.NewClient())
+	openConnection := func() *grpc.ClientConn {
+		connection := testutil.RequireResult(grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	createWatch := func(connection *grpc.ClientConn, creation *etcdserverpb.WatchCreateRequest) etcdserverpb.Watch_WatchClient {
+		stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(testutil.NewContext(t)))(t)
+		testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
+		return stream
+	}
+	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: 7, PrevKv: true, ProgressNotify: true}
+	cluster.WaitUntil(t, "the watch of __lostleader has arrived within the delay of the refusal", func() error {
+		connection := openConnection()
+		stream := createWatch(connection, creation)
+		time.Sleep(100 * time.Millisecond)
+		createWatch(connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
+		if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
+			return fmt.Errorf("the first response is %v", response)
+		}
+		if response := testutil.RequireResult(stream.Recv())(t); !response.Canceled || response.CompactRevision != creation.StartRevision {
+			t.Fatalf("the second response is %v, expected a cancellation with compact_revision %d", response, creation.StartRevision)
+		}
+		return nil
+	})
+	if response := testutil.RequireResult(createWatch(openConnection(), creation).Recv())(t); !response.Canceled || response.CompactRevision != 0 {
+		t.Fatalf("the response on another connection is %v, expected a refusal", response)
+	}
+}
+
+func TestKnownIssueGRPCProxyDropsRefusalOfEtcd(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c, etcdAddress, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.StartEtcd(t), testutil.NewContext(t)
+	enableAuth(t, c.NewClient(etcdAddress))
+	endpoint := startGRPCProxy(t, etcdAddress)
+	<-logInUser(t, c, "worker", endpoint).Watch(ctx, "jobs/a", clientv3.WithCreatedNotify())
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, Username: "root", Password: "root"})
+	testutil.RequireResult(store.Put(ctx, "other", ""))(t)
+	_, firstEvent := startPackageWatch(ctx, store, "other")
+	select {
+	case <-firstEvent:
+	case <-time.After(5 * time.Second):
+		t.Fatal("the watch has neither delivered its event nor ended after 5 s")
+	}
+}
