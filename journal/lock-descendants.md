@@ -48,5 +48,11 @@ A group also has no pipe if it exceeds the guard's descriptors, or if `/proc` hi
 
 ## An ID that is reused during a scan
 
-Open. Under `hidepid`, another tester forced the reuse of a group's ID between the listing and the binding of one scan, and an unrelated job was killed in 4 of 24 runs.
-The pipe stays armed, because it is dropped only when its group is empty. Disarming the pipe of each ID that a scan no longer lists has not been tried.
+Under `hidepid`, another tester (a model) that wrote none of the code forced the reuse of a group's ID between the listing and the binding of one scan, and an unrelated job was killed in 4 of 24 runs.
+The pipe stayed armed, because it was dropped only when its group was empty.
+
+**Fix.** Each scan disarms the pipes of the groups that it no longer attributes to the command, and the guard disarms all when no descendant remains. The job then survived 24 of 24 runs. The cost is two `fcntl` calls for each group.
+
+A group without a visible leader is still taken for the ended one, and gets the signals for the remaining descendants. Its members look like those of a descendant's group whose parent is hidden, and sparing those would allow two holders.
+
+**Tests.** `TestScanUnbindsUnrelatedGroup`, `TestLockCommandSparesLeaderlessGroupWithReusedID`. `TestKnownIssueLockCommandSignalsLeaderlessGroupWithReusedID` showed the rest in 7 of 10 runs.

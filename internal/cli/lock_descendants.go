@@ -157,13 +157,29 @@ func (b groupBindings) bindGroup(groupID int) error {
 	return nil
 }
 
-// bindDescendants binds the groups that descendants have created, as `timeout` and `setsid` do, and forgets those that have ended.
+// unbindGroup closes the pipe of groupID without a signal.
+func (b groupBindings) unbindGroup(groupID int) {
+	for _, pipeEnd := range b[groupID] {
+		_, _ = unix.FcntlInt(uintptr(pipeEnd), unix.F_SETFL, 0)
+	}
+	_, _ = syscall.Close(b[groupID][0]), syscall.Close(b[groupID][1])
+	delete(b, groupID)
+}
+
+// bindDescendants binds the groups that descendants have created, as `timeout` and `setsid` do.
+// It unbinds those that have ended, whose IDs an unrelated group may have taken during the previous call.
 func (b groupBindings) bindDescendants(descendants *descendantSet) {
 	descendants.scanProcesses()
-	for groupID, pipeEnds := range b {
-		if isGroupEmpty(groupID) {
-			_, _ = syscall.Close(pipeEnds[0]), syscall.Close(pipeEnds[1])
-			delete(b, groupID)
+	retainedIDs := maps.Clone(descendants.groupIDs)
+	// A group stays bound if an unrelated process joins it.
+	for _, record := range descendants.processes {
+		if record.isDescendant {
+			retainedIDs[record.groupID] = struct{}{}
+		}
+	}
+	for groupID := range b {
+		if _, isRetained := retainedIDs[groupID]; !isRetained {
+			b.unbindGroup(groupID)
 		}
 	}
 	for groupID := range descendants.groupIDs {

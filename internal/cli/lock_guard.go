@@ -113,6 +113,10 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 			}
 		case status, isOpen := <-statuses:
 			if !isOpen {
+				// No descendant remains, so a pipe could only kill a group with a reused ID.
+				for groupID := range g.bindings {
+					g.bindings.unbindGroup(groupID)
+				}
 				g.sendReport(guardReport{IsFinished: true})
 				return exitCode
 			}

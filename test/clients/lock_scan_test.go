@@ -47,12 +47,40 @@ func TestLockCommandSparesGroupWithReusedIDAndHiddenAncestor(t *testing.T) {
 	t.Parallel()
 	// Both groups get the ID 5001, unless a new thread takes it.
 	const command = `echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 1.1; echo >ended; sleep 1`
+	requireExitBySIGTERM(t, startLockWithHiddenAncestor(t, command, reuseScript))
+}
+
+// startLockWithHiddenAncestor starts `lock` with command as the arguments of script.
+func startLockWithHiddenAncestor(t *testing.T, command, script string) *cluster.Process {
 	// Process 1 keeps the user root, so /proc hides it.
 	const ancestor = `mount -t proc -o hidepid=2 proc /proc &&
 		setpriv --reuid 65533 --regid 65533 --clear-groups --inh-caps $0 --ambient-caps $0 "$@"; exit`
-	holder := startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount",
-		"sh", "-c", ancestor, "+sys_admin,+dac_override", "sh", "-c", reuseScript, t.TempDir())
-	requireExitBySIGTERM(t, holder)
+	return startPrefixedLock(t, command, "unshare", "--pid", "--kill-child", "--mount",
+		"sh", "-c", ancestor, "+sys_admin,+dac_override", "sh", "-c", script, t.TempDir())
+}
+
+func TestLockCommandSparesLeaderlessGroupWithReusedID(t *testing.T) {
+	t.Parallel()
+	checkLeaderlessGroupSurvives(t, "true")
+}
+
+// A process that outlives the command makes the guard signal all groups that it remembers.
+func TestKnownIssueLockCommandSignalsLeaderlessGroupWithReusedID(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	checkLeaderlessGroupSurvives(t, "sleep 90 &")
+}
+
+// checkLeaderlessGroupSurvives gives the ID of an ended group of the command to an unrelated group, whose leader exits at once.
+func checkLeaderlessGroupSurvives(t *testing.T, lastStatement string) {
+	const script = `cd "$0"; mkfifo ended result; "$@" & holder=$!
+		read line <ended; echo 5000 >/proc/sys/kernel/ns_last_pid
+		setsid sh -c '{ until [ -e released ]; do sleep 0.1; done; echo survived; } &' >result &
+		exec 3<result; wait $holder; touch released; cat <&3`
+	holder := startLockWithHiddenAncestor(t, `echo 5000 >/proc/sys/kernel/ns_last_pid; setsid sleep 1.1; echo >ended; sleep 1; `+lastStatement, script)
+	if holder.WaitForExit(); !strings.Contains(holder.ReadLog(), "survived") {
+		t.Fatalf("the output is %q, expected that the unrelated group outlasts `lock`", holder.ReadLog())
+	}
 }
 
 func TestGuardKillsMoreGroupsThanItHasDescriptors(t *testing.T) {
