@@ -247,4 +247,5 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [watch-creation-order](watch-creation-order.md) | Locks watched each other's keys through etcd's grpc-proxy |
 | [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
 | [watch-limit-after-failover](watch-limit-after-failover.md) | A limit of watches was reported as changed permissions |
+| [watches-behind-grpc-proxy](watches-behind-grpc-proxy.md) | Watches behind etcd's grpc-proxy stopped without an error |
 | [write-order](write-order.md) | A timed-out write overwrote a later one |
