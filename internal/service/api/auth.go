@@ -46,6 +46,11 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	if err == nil && change.Operation.NeedsVersion3() {
 		err = s.backend.requireVersion(fsm.Version3)
 	}
+	if err == nil && change.Operation == auth.RevokeCertificate && s.backend.hasIrrevocableTokens(caller.state) {
+		// The rotation commits first, so that a crash cannot leave a revocation without it. It also ends the caller's token, which it has verified.
+		_, err = s.rotateSigningKey(ctx, struct{}{})
+		caller.identity.CredentialVersion = 0
+	}
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
 	}
@@ -80,7 +85,7 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 }
 
 func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
-	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Enable, SigningKey: generateSigningKey()}, nil)
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Enable, SigningKey: s.generateSigningKey()}, nil)
 	return &pb.AuthEnableResponse{Header: header}, err
 }
 
