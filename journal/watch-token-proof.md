@@ -29,6 +29,17 @@ Another such tester found that a watch still ended if an older stream, created t
 The two share a subscription, which was resumed with the first stream's missing proof. A subscription now keeps the proof of any reply, and passes it to its successor on the next feed.
 That proof only resumes active watches: a new watch still needs its own stream's. It costs 16 bytes per subscription. Test: `TestSharedSubscriptionResumesWithProofOfLaterGrant`.
 
+## A paused lending proxy
+
+That tester also paused a lending proxy until its token had expired. If its rack proxy changed its upstream meanwhile, its watches ended: a certificate's token has no proof, and its refusal arrived before the next token.
+
+**Fix.** If the periodic renewal is overdue, a refusal closes the feed instead of the watch, until one token request has ended. The new feed is authorized as usual, so no replica accepts more than before.
+The same check now covers the refusal of the proxy's own resubscription.
+
+**Cost.** After such a pause, the proxy's other watches wait for that request, at most about 5 s, and a revoked watch ends as much later, without an event.
+
+**Tests.** `TestPausedLendingProxyKeepsWatchWhenRackReconnects`, `TestPausedLendingProxyLosesWatchWithItsAccess`.
+
 ## What remains
 
 That tester also found two cases with an explicit error. No fix was attempted, because each changes when a credential is accepted or a revocation takes effect.
@@ -36,4 +47,3 @@ That tester also found two cases with an explicit error. No fix was attempted, b
 | Case | Cause | A fix would need | Test |
 |---|---|---|---|
 | A stream without an accepted watch before the expiry cannot create one | A replica identifies the caller at the first watch, and returns a proof only with an approval | An upstream request and a read barrier when a stream opens, and proofs in refusals | `TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry` |
-| A lending proxy is paused until its token expires, and its rack proxy then changes its upstream | That token has no proof, and its refusal arrives before the next token | A proof for a certificate's token, which would outlive the possession of the key. Or a token request before each revocation ends a watch, which would delay that | `TestKnownIssuePausedLendingProxyLosesWatchWhenRackReconnects` |

@@ -38,6 +38,8 @@ type lentIdentity struct {
 	// failure is nil unless there is no usable token, and the last request for one has failed.
 	failure         atomic.Pointer[tokenFailure]
 	refreshRequests rpc.WakeSignal
+	// renewalDeadline is the clock.ReadBootTime by which the next token request starts, unless the process is paused. It is 0 after a failed request.
+	renewalDeadline atomic.Int64
 
 	mutex   sync.Mutex
 	waiters []func(*rpc.FlushQueue)
@@ -128,6 +130,16 @@ func (i *lentIdentity) isRefused(info rpc.CallInfo, err error) bool {
 		(errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty))
 }
 
+// requestOverdueRenewal reports whether the token may have expired during a pause of this process. If so, a request for another one follows.
+func (i *lentIdentity) requestOverdueRenewal() bool {
+	deadline := time.Duration(i.renewalDeadline.Load())
+	if deadline == 0 || clock.ReadBootTime() <= deadline {
+		return false
+	}
+	i.refreshRequests.NotifyWaiter()
+	return true
+}
+
 // replaceToken calls retry once refusedToken has been replaced, or an attempt to do so has failed.
 func (i *lentIdentity) replaceToken(flushQueue *rpc.FlushQueue, refusedToken string, retry func(*rpc.FlushQueue)) {
 	if i.getToken() != refusedToken {
@@ -152,11 +164,13 @@ func (i *lentIdentity) maintainToken(ctx context.Context) {
 		}
 		if token, ttl, err := i.requestToken(ctx); err != nil {
 			i.recordFailure(err)
+			i.renewalDeadline.Store(0)
 			timer.Reset(addJitter(failureDelay))
 			failureDelay = min(2*failureDelay, time.Minute)
 		} else {
 			i.token.Store(&token)
 			i.failure.Store(nil)
+			i.renewalDeadline.Store(int64(clock.ReadBootTime() + ttl/2))
 			timer.Reset(addJitter(ttl / 3))
 			failureDelay = time.Second
 		}

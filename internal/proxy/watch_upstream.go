@@ -27,6 +27,10 @@ func (u watchUpstream) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method
 
 func (u watchUpstream) GetToken(info rpc.CallInfo) string { return u.proxy.getToken(info) }
 
+func (u watchUpstream) RenewOverdueToken(info rpc.CallInfo) bool {
+	return u.proxy.identity.isLentTo(info) && u.proxy.identity.requestOverdueRenewal()
+}
+
 func (u watchUpstream) RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool {
 	// A feed reports only the text of an error.
 	for _, err := range []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty} {

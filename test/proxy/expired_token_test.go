@@ -7,7 +7,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -52,8 +54,29 @@ func TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePausedLendingProxyLosesWatchWhenRackReconnects(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestPausedLendingProxyKeepsWatchWhenRackReconnects(t *testing.T) {
+	requireEventCountAfterPause(t, 1, func(securedCluster) {})
+}
+
+func TestPausedLendingProxyLosesWatchWithItsAccess(t *testing.T) {
+	t.Parallel()
+	t.Run("role", func(t *testing.T) {
+		requireEventCountAfterPause(t, 0, func(c securedCluster) {
+			testutil.RequireResult(c.root.UserRevokeRole(newContext(t), "host1", "host1"))(t)
+		})
+	})
+	t.Run("user", func(t *testing.T) {
+		requireEventCountAfterPause(t, 0, func(c securedCluster) { testutil.RequireResult(c.root.UserDelete(newContext(t), "host1"))(t) })
+	})
+	t.Run("certificate", func(t *testing.T) {
+		requireEventCountAfterPause(t, 0, func(c securedCluster) {
+			testutil.RequireResult(c.RunQuorate("revoke", "certificate", c.Certificates.Directory+"/host1-client.crt"))(t)
+		})
+	})
+}
+
+// requireEventCountAfterPause calls changeAccess while a lending proxy is paused and its token has expired. Without an event, the stream must end.
+func requireEventCountAfterPause(t *testing.T, expectedCount int, changeAccess func(securedCluster)) {
 	t.Parallel()
 	c := startSecuredCluster(t, "--auth-token-ttl", "3s")
 	rack, address := c.StartProxy(), "unix:"+filepath.Join(testutil.MakeMemoryDirectory(t), "socket")
@@ -68,9 +91,10 @@ func TestKnownIssuePausedLendingProxyLosesWatchWhenRackReconnects(t *testing.T) 
 	c.Replicas[0].WaitUntilReady()
 	// The rack proxy answers a new watch only after it has resumed the earlier ones.
 	requestWatchOfKey(t, testutil.RequireResult(pb.NewWatchClient(rack.NewClient().ActiveConnection()).Watch(c.logInAsNewUser()))(t), "own/key")
+	changeAccess(c)
 	host.Resume()
 	testutil.RequireResult(c.root.Put(newContext(t), "own/watched", ""))(t)
-	if response, err := stream.Recv(); len(response.GetEvents()) != 1 {
-		t.Errorf("the stream received %v and error %v, expected one event", response, err)
+	if response, err := stream.Recv(); len(response.GetEvents()) != expectedCount || (expectedCount == 0 && status.Code(err) == codes.DeadlineExceeded) {
+		t.Errorf("the stream received %v and error %v, expected %d events", response, err, expectedCount)
 	}
 }

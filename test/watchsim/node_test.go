@@ -179,6 +179,8 @@ func (p *proxy) GetToken(info rpc.CallInfo) string {
 	return p.hostToken
 }
 
+func (*proxy) RenewOverdueToken(rpc.CallInfo) bool { return false }
+
 func (*proxy) RenewToken(*rpc.FlushQueue, rpc.CallInfo, string, string, *int, rpc.FlusherFunc) bool {
 	return false
 }

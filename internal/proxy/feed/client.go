@@ -40,6 +40,8 @@ type Upstream interface {
 	// RenewToken reports whether it replaces a caller's token that the upstream has answered with refusal. If so, it
 	// increments replacementCount, which it limits, and retry runs in a later flush.
 	RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool
+	// RenewOverdueToken reports whether a caller's token has missed its periodic renewal. If so, it starts one attempt, after which the result is false.
+	RenewOverdueToken(info rpc.CallInfo) bool
 	// GetHeader and CheckAvailability are those of watch.Backend.
 	GetHeader() wire.Header
 	CheckAvailability(info rpc.CallInfo) error

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -22,6 +24,8 @@ const (
 
 // maxTokenBytes truncates a token, which is invalid at that length, so that no request exceeds the upstream's message limit.
 const maxTokenBytes = 64 << 10
+
+var invalidTokenRefusal = rpctypes.ErrGRPCInvalidAuthToken.Error()
 
 // session implements watch.Session.
 type session struct {
@@ -240,11 +244,20 @@ func (c *Client) listActiveGrants() (grants []*grant) {
 	return grants
 }
 
-// hasRefusedOldToken reports whether update ends a grant whose caller has received another token since.
+// hasRefusedOldToken reports whether update ends a grant whose caller has received another token since, or is about to.
 func (c *Client) hasRefusedOldToken(update *wire.FeedResponse) bool {
-	return slices.ContainsFunc(update.RevokedIDs, func(id int64) bool {
-		revoked := c.subscriptionsByID[id]
-		return revoked != nil && slices.ContainsFunc(c.listGrants(revoked), func(g *grant) bool { return g.session.getToken() != revoked.token })
+	for index, sent := range c.sentSubscribes[:min(len(update.Replies), len(c.sentSubscribes))] {
+		if sent.request == nil && update.Replies[index].Refusal == invalidTokenRefusal && c.hasOldToken(sent.subscription) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(update.RevokedIDs, func(id int64) bool { return c.hasOldToken(c.subscriptionsByID[id]) })
+}
+
+// hasOldToken accepts nil. It reads the token last, because a renewal can complete concurrently.
+func (c *Client) hasOldToken(refused *subscription) bool {
+	return refused != nil && slices.ContainsFunc(c.listGrants(refused), func(g *grant) bool {
+		return (g.session.info != nil && c.upstream.RenewOverdueToken(g.session.info)) || g.session.getToken() != refused.token
 	})
 }
 
