@@ -63,7 +63,7 @@ The barrier now advances with the reads. With 15% of a core the proxy answers 10
 Without the barrier, 5% gave 149%. It was kept, because it orders calls after canceled writes. With 2% and five times the peak, 57 of 160 sessions were lost.
 
 The barrier has since been [replaced by confirmations](write-order.md). `TestKnownIssueRackProxyUnderSmallQuotaLosesGoodput` then failed 3 of 10 runs, with 24 to 58% of the capacity.
-It failed 1 of 7 without [PING rounds](ping-rounds.md), and 0 of 7 without any confirmation, which the order of writes needs. These runs are too few to name the cause.
+It failed 1 of 7 without [PING rounds](ping-rounds.md), and 0 of 7 without any confirmation, which the order of writes needs. The causes were [found later](throttled-proxy.md).
 
 The barrier covered only pauses. A cancellation in the ordinary backlog of a saturated poller does not hold other connections' calls. That was found by reading, and not reproduced.
 
