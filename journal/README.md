@@ -153,6 +153,9 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
 | [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
+| [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
+| [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnected to a proxy with a full uplink lost their sessions |
+| [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
