@@ -40,10 +40,13 @@ The same check now covers the refusal of the proxy's own resubscription.
 
 **Tests.** `TestPausedLendingProxyKeepsWatchWhenRackReconnects`, `TestPausedLendingProxyLosesWatchWithItsAccess`.
 
-## What remains
+## A stream without a watch
 
-That tester also found two cases with an explicit error. No fix was attempted, because each changes when a credential is accepted or a revocation takes effect.
+That tester also found that a stream without an accepted watch before the expiry could not create one. A replica identified the caller at the first watch, and returned a proof only with an approval.
 
-| Case | Cause | A fix would need | Test |
-|---|---|---|---|
-| A stream without an accepted watch before the expiry cannot create one | A replica identifies the caller at the first watch, and returns a proof only with an approval | An upstream request and a read barrier when a stream opens, and proofs in refusals | `TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry` |
+**Fix.** Within 0.5 s, a server has the token of such a stream verified, as for a watch that it then discards. A refusal for a missing permission carries the proof too.
+A token that expires before that verification gains nothing, like one that expires while the stream's headers are on their way.
+
+**Cost.** A map entry for 0.5 s per stream with a token, and one read barrier and upstream request if it has no watch by then.
+
+**Tests.** `TestStreamCreatesFirstWatchAfterTokenExpiry`, `TestIdleStreamNeedsTokenThatWasValidAndIsNotRevoked`.

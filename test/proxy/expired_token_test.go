@@ -4,8 +4,10 @@ import (
 	"context"
 	"path/filepath"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -36,8 +38,40 @@ func requestWatchOfKey(t *testing.T, stream pb.Watch_WatchClient, key string) st
 	return testutil.RequireResult(stream.Recv())(t).CancelReason
 }
 
-func TestKnownIssueStreamCannotCreateFirstWatchAfterTokenExpiry(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestIdleStreamNeedsTokenThatWasValidAndIsNotRevoked(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, "--auth-token-ttl", "3s")
+	clients := []*clientv3.Client{c.root, c.StartProxyTo([]string{c.StartProxy().ClientAddress}).NewClient()}
+	ctx := c.logInAsNewUser()
+	openStreams := func() (streams []pb.Watch_WatchClient) {
+		for _, client := range clients {
+			streams = append(streams, testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))(t))
+		}
+		return streams
+	}
+	requireReason := func(streams []pb.Watch_WatchClient, key, expectedReason string) {
+		t.Helper()
+		for index, stream := range streams {
+			if reason := requestWatchOfKey(t, stream, key); reason != expectedReason {
+				t.Errorf("the cancel reason of client %d is %q, expected %q", index, reason, expectedReason)
+			}
+		}
+	}
+	earlyStreams, revokedStreams := openStreams(), openStreams()
+	c.waitForTokenExpiry()
+	// A late verification of those streams may have extended the token once.
+	c.waitForTokenExpiry()
+	requireReason(earlyStreams, "forbidden", rpctypes.ErrGRPCPermissionDenied.Error())
+	requireReason(earlyStreams, "own/key", "")
+	lateStreams := openStreams()
+	// A server verifies the token of an idle stream within 0.5 s.
+	time.Sleep(time.Second)
+	requireReason(lateStreams, "own/key", rpctypes.ErrGRPCInvalidAuthToken.Error())
+	testutil.RequireResult(c.root.UserChangePassword(newContext(t), "reader", "another"))(t)
+	requireReason(revokedStreams, "own/key", rpctypes.ErrGRPCInvalidAuthToken.Error())
+}
+
+func TestStreamCreatesFirstWatchAfterTokenExpiry(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, "--auth-token-ttl", "3s")
 	proxy, ctx := c.StartProxy().NewClient(), c.logInAsNewUser()

@@ -282,6 +282,9 @@ func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, 
 	c.knownRevision = max(c.knownRevision, reply.Revision)
 	sent.subscription.tokenProof = cmp.Or(reply.TokenProof, sent.subscription.tokenProof)
 	request := sent.request
+	if request != nil {
+		request.session.tokenProof = cmp.Or(reply.TokenProof, request.session.tokenProof)
+	}
 	if request != nil && request.isLarge() {
 		c.sendUnsentRequests(flushQueue)
 	}
@@ -293,13 +296,12 @@ func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, 
 	case reply.Refusal != "" && c.renewToken(flushQueue, request, sent.subscription.token, reply.Refusal):
 	case reply.Refusal != "":
 		c.pendingCount--
-		request.done(flushQueue, watch.Approval{Err: watch.RefusalError(reply.Refusal), Revision: reply.Revision})
+		request.done(flushQueue, watch.Approval{Err: watch.RefusalError(reply.Refusal), TokenProof: reply.TokenProof, Revision: reply.Revision})
 	case sent.subscription.isRemoved:
 		// The revocation may be older or newer than this approval.
 		c.sendGrantRequest(flushQueue, request)
 	default:
 		c.pendingCount--
-		request.session.tokenProof = cmp.Or(reply.TokenProof, request.session.tokenProof)
 		g := c.addGrant(request.session, sent.subscription, firstRevision)
 		request.done(flushQueue, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
 	}

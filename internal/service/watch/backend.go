@@ -38,7 +38,7 @@ type Backend interface {
 	OpenReader() Reader
 }
 
-// Session is one caller. Once it has had a Grant, it outlives the expiry of its token.
+// Session is one caller. Once a request has been permitted, or has lacked only the permission, it outlives the expiry of its token.
 type Session interface {
 	// RequestGrant calls done once, from any goroutine. Only the range and HasPrevious of selector matter.
 	RequestGrant(flushQueue *rpc.FlushQueue, selector Selector, needsBarrier bool, done func(*rpc.FlushQueue, Approval))
@@ -49,6 +49,8 @@ type Approval struct {
 	// Err refuses the watch if it is a RefusalError, and otherwise ends the stream.
 	Err   error
 	Grant Grant
+	// TokenProof is that of an upstream's refusal.
+	TokenProof wire.TokenProof
 	// Revision and CompactRevision are those of a replica, after the read barrier if one was requested.
 	Revision, CompactRevision int64
 	// FirstScanRevision is the revision from which Reader.ScanEvents covers the range.
@@ -59,7 +61,7 @@ type Approval struct {
 type Grant interface {
 	// CheckAccess returns an error, as in Approval.Err, unless the caller may read the range now.
 	CheckAccess(selector *Selector) error
-	// GetTokenProof may be called only after CheckAccess has returned nil.
+	// GetTokenProof may be called only after CheckAccess has returned nil or errPermissionDenied.
 	GetTokenProof() wire.TokenProof
 	ReleaseGrant(flushQueue *rpc.FlushQueue)
 }

@@ -131,8 +131,8 @@ func (f *feed) answerSubscribe(r *request) {
 	if err == nil && !isRepeated {
 		err = s.shard.hub.limiter.acquireWatches(s, getWatchWeight(&r.selector, r.token))
 	}
-	var proof wire.TokenProof
-	if err == nil {
+	proof := r.approval.TokenProof
+	if r.approval.Grant != nil && (err == nil || errors.Is(err, errPermissionDenied)) {
 		proof = r.approval.Grant.GetTokenProof()
 	}
 	if err == nil && !isRepeated {

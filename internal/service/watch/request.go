@@ -73,6 +73,8 @@ const (
 	cancelRequest
 	progressRequest
 	resumeRequest
+	// identifyRequest has the Session verify its token for an arbitrary key. It has no response.
+	identifyRequest
 )
 
 // request is a WatchRequest, or its counterpart on a feed.

@@ -83,6 +83,9 @@ type shard struct {
 	reservedBytes int
 	// oversizedPages counts the references to the pages that Hub.oversizedPool is charged with.
 	oversizedPages map[*Page]int
+
+	// unidentifiedStreams is nil unless identifyStreams is scheduled.
+	unidentifiedStreams map[*stream]struct{}
 }
 
 // postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. flushQueue may be nil.

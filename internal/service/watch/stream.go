@@ -88,6 +88,7 @@ func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
 	s.postTask(flushQueue, func() {
 		s.joinShard()
 		s.checkAvailability()
+		s.scheduleIdentification()
 	})
 	return s
 }
@@ -208,6 +209,7 @@ func (s *stream) removeStream() {
 		r.releaseGrant(owner.flushQueue)
 	}
 	s.replaceLateGrant(nil)
+	delete(owner.unidentifiedStreams, s)
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
 	if t := s.getTransfer(); t != nil {
@@ -263,7 +265,7 @@ func (s *stream) replaceLateGrant(grant Grant) {
 func (s *stream) prepareRequest(r *request) {
 	owner := s.shard
 	switch {
-	case r.kind == createRequest && r.approval.Err == nil:
+	case r.kind == createRequest && r.approval.Err == nil, r.kind == identifyRequest:
 		if r.session = s.session; s.feed != nil {
 			r.session = s.feed.findSession(r)
 		}
@@ -358,6 +360,9 @@ func (s *stream) answerRequests() {
 			s.feed.answerRequest(r)
 		case r.kind == createRequest:
 			s.answerCreate(r)
+		case r.kind == identifyRequest:
+			_ = r.checkAccess()
+			r.releaseGrant(s.shard.flushQueue)
 		case r.kind == cancelRequest:
 			s.answerCancel(r.id)
 		case r.kind == progressRequest:
