@@ -23,6 +23,8 @@ If the quota is at most half of the cores at the start, the loops park and `GOMA
 At half a core and 30,000 requests/s, the median latency fell from 134 to 20 ms (one run each, with one processor).
 
 **What remains.** A quota that the process cannot read, as on a cgroup above its namespace or in a hypervisor, has no effect on these limits.
+`TestKnownIssueLockBurstUnderUnreadableQuotaEndsSessions` hides a quota of 0.05 cores. In four runs, 0 to 15 calls/s succeeded and 0, 3, 4 and all 160 sessions ended. With that quota readable, 74 to 187 succeeded and none ended.
+No fix was tried. The replica would have to infer the quota from its stalls, which a busy machine causes too, and a wrong estimate would leave a large replica four processors.
 600 direct clients of replicas with 2.5% of a core kept their sessions at 4,500 requests/s. At 1.7%, where a renewal takes 0.8 s without any burst, 4.5 times the capacity [ended 25](direct-clients.md).
 Running one poller at a time, and counting its wait as input delay, did not help at 2.5%: the longest renewal took 4.1 instead of 4.9 s, and a third fewer calls succeeded.
 

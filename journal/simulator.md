@@ -71,6 +71,12 @@ One of 20,000 further seeds found a third. A disk error during an interrupted sa
 
 | Seed | Also without that replay | Cause |
 |---|---|---|
-| 6291 | Yes | A member starts 14 s after the faults have ended, and catches up through a window of 1,000 bytes with reordering. All serve after 35 s, and the limit is 30 |
+| 6291 | Yes | A member starts 14 s after the faults have ended, and catches up through a window of 1,000 bytes, at 27 entries a second: each window waits for a sync of up to 200 ms. All serve after 35 s, and the limit is 30 |
 | 7948 | Yes | The frames that a link of 5,000 bytes a second had queued keep their delivery times, until 27 s after the faults. All serve after 36 s |
 | 6598 | No | A leader stops with only its first entry saved, and another of the three voters then returns to an empty disk. The cluster waits for the operator, as with any majority of empty disks, but the fault model counts that entry as a saved log |
+
+Neither of the first two has a cause that real processes share. A replica's window is at least 1 MiB, and exceeding it would lift the bound on a follower's memory.
+In seed 7948 the leader has restarted, and its appends wait behind the frames of its former process, which a new TCP connection does not. The seed passes if a start resets that order.
+
+**Failed attempt.** A follower measures the leader's queue only from the first append of a term. Measuring from the first heartbeat did not help seed 7948:
+two of the four followers are unverified, so no majority can replace that leader.

@@ -55,26 +55,36 @@ func TestKnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions(t *testing.T) 
 }
 
 // overloadReplicasWithManyCores limits the CPU time of replicas that have sized their bounds for 32 cores, and offers callRate calls a second.
-func overloadReplicasWithManyCores(t *testing.T, callRate float64, sendCall func(ctx context.Context, c *cluster.Cluster, clients directClients, index int) error) {
+func overloadReplicasWithManyCores(t *testing.T, commandPrefix []string, quotaCores, callRate float64, sendCall func(ctx context.Context, c *cluster.Cluster, clients directClients, index int) error) {
 	skipWithoutRoot(t)
 	t.Parallel()
-	const clientCount, ttlSeconds, quotaCores = 160, 10, 0.1
-	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=32"}})
+	const clientCount, ttlSeconds = 160, 10
+	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=32"}, GetCommandPrefix: func(int) []string { return commandPrefix }})
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, c.GetEndpoints()...)
 	for _, replica := range c.Replicas {
 		replica.LimitCPU(quotaCores)
 	}
 	sendIndexedCall := func(ctx context.Context, index int) error { return sendCall(ctx, c, clients, index) }
-	// The capacity is about 300 calls a second.
-	const minSuccessRate = 100
+	// The capacity is about 300 calls a second at 0.1 cores.
+	minSuccessRate := 1000 * quotaCores
 	if successRate := offerCalls(t.Context(), callRate, 30*time.Second, sendIndexedCall); successRate < minSuccessRate {
-		t.Errorf("%.0f of %.0f calls/s succeed, expected at least %d", successRate, callRate, minSuccessRate)
+		t.Errorf("%.0f of %.0f calls/s succeed, expected at least %.0f", successRate, callRate, minSuccessRate)
 	}
 	clients.requireLiveSessions(t)
 }
 
 func TestLockBurstOnThrottledReplicasWithManyCoresLosesNoLease(t *testing.T) {
-	overloadReplicasWithManyCores(t, 2000, func(ctx context.Context, _ *cluster.Cluster, clients directClients, index int) error {
+	overloadReplicasWithLockCalls(t, nil, 0.1)
+}
+
+// The replicas run in mount namespaces without the cgroup files, so they cannot read their quota.
+func TestKnownIssueLockBurstUnderUnreadableQuotaEndsSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
+	overloadReplicasWithLockCalls(t, []string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs none /sys/fs/cgroup && exec "$@"`, "sh"}, 0.05)
+}
+
+func overloadReplicasWithLockCalls(t *testing.T, commandPrefix []string, quotaCores float64) {
+	overloadReplicasWithManyCores(t, commandPrefix, quotaCores, 2000, func(ctx context.Context, _ *cluster.Cluster, clients directClients, index int) error {
 		session := clients[index%len(clients)]
 		locks := v3lockpb.NewLockClient(session.Client().ActiveConnection())
 		response, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: fmt.Append(nil, "job/", index), Lease: int64(session.Lease())})
@@ -90,7 +100,7 @@ func TestHandshakeBurstOnThrottledReplicasWithManyCoresLosesNoLease(t *testing.T
 	var configuration sync.Once
 	transport := &http.Transport{MaxIdleConnsPerHost: 1000, MaxConnsPerHost: 2000}
 	t.Cleanup(transport.CloseIdleConnections)
-	overloadReplicasWithManyCores(t, 1000, func(ctx context.Context, c *cluster.Cluster, _ directClients, index int) error {
+	overloadReplicasWithManyCores(t, nil, 0.1, 1000, func(ctx context.Context, c *cluster.Cluster, _ directClients, index int) error {
 		configuration.Do(func() { transport.TLSClientConfig = c.BuildTLSConfig("root") })
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Replicas[index%len(c.Replicas)].GetURL("/v3/kv/range"), strings.NewReader(`{"key": "YQ=="}`))
 		if err != nil {
