@@ -17,3 +17,6 @@ The relay's token bucket holds one packet, so each delay of the process costs ca
 
 **No change** was made to the product or the tests. `make test` runs no other package beside them.
 The product's margin is small even so: a TCP relay has cost [up to 3 sessions](link-congestion.md) in other runs, which is a known issue.
+
+**Unexplained.** `TestSmallPutsOvertakeLargePutsOfAnotherWorker` failed once in a run of the whole package on six cores of a busy machine: a small put waited for 11 large ones, against a limit of 8.
+By itself it passed 80 of 80 runs, 32 of them beside 18 busy loops.
