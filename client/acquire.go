@@ -27,7 +27,7 @@ const (
 
 var (
 	errEmptyName = errors.New("the lock name is empty")
-	// errTokenOvertaken means that a try-lock may have been granted a higher fencing token than a waiter's.
+	// errTokenOvertaken means that a try-lock may have been granted a higher fencing token than a waiter's, or that a guard predates its key.
 	errTokenOvertaken = errors.New("a try-lock overtook the waiter")
 )
 
@@ -98,6 +98,10 @@ func (l *Lock) enqueueKey(ctx context.Context, value string) (*mvccpb.KeyValue, 
 	guard, revision, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put, putMarker}, nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		err = fmt.Errorf("%w: a lock needs read and write permission for the key %q and the prefix %q", err, l.Name, l.Name+"/")
+	}
+	if guard.GetLease() == l.session.leaseID && guard.GetCreateRevision() != l.Token {
+		// An unanswered attempt created the guard, and its key was deleted. Another contender may precede the new key.
+		return nil, 0, errTokenOvertaken
 	}
 	return guard, revision, err
 }

@@ -20,6 +20,18 @@ A lasting refusal repeats the compaction, so the locks of both packages now hand
 
 **Tests.** `TestWatchesBehindGRPCProxyEndAfterLossOfAccess`, `TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy`.
 
+## Python's waiters were late
+
+**Found by** a tester (a model) that wrote none of the code. Three contenders behind grpc-proxy waited for a free lock for up to 3 s on Quorate, and until their timeout of 25 s on etcd.
+
+**Cause.** A waiter half-closed its watch streams, which grpc-proxy then ends, so each event raced with the end of its stream.
+
+**Fix.** The streams stay open. The longest hand-over then took 0.1 s.
+
+**Cost.** Two more sleeping threads for each waiting call.
+
+**Test.** `test_waiter_keeps_its_watches_behind_grpc_proxy`.
+
 ## What remains
 
 grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownIssueGRPCProxyDropsRefusalOfEtcd`). By its source, there are two further cases:

@@ -1,5 +1,6 @@
 """Locks through etcd's grpc-proxy, which sometimes answers concurrent creations of watches out of order."""
 
+import collections
 import contextlib
 import itertools
 import queue
@@ -7,13 +8,15 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import grpc
 import pytest
-from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address
+from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address, wait_until
 
 import quorate
 from quorate import _etcd_pb2 as pb
+from quorate import _watch
 
 
 class ReorderingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
@@ -226,3 +229,17 @@ def test_session_lasts_with_late_responses_of_grpc_proxy(deployment: Deployment)
     ttl, channel = 10, deployment.enter_context(grpc.insecure_channel(start_grpc_proxy(deployment, deployment.address)))
     with quorate.Client(start_relay(deployment, LateResponseRelay(channel, channel)), ttl=ttl, request_timeout=TIMEOUT) as client:
         assert not client.open_session().wait_until_ended(0.75 * ttl)
+
+
+def test_waiter_keeps_its_watches_behind_grpc_proxy(deployment: Deployment, monkeypatch: pytest.MonkeyPatch) -> None:
+    deployment.start_replica()
+    open_stream = mock.Mock(wraps=_watch.open_watch_stream)
+    monkeypatch.setattr(_watch, "open_watch_stream", open_stream)
+    with quorate.Client(start_grpc_proxy(deployment, deployment.address), ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        with client.acquire_lock("job"):
+            waiter = ThreadPoolExecutor(1).submit(client.acquire_lock, "job", TIMEOUT)
+            wait_until(lambda: open_stream.call_count >= 2)
+            time.sleep(1)
+            # A waiter watches its predecessor and the key NAME, on each link that the client uses.
+            assert max(collections.Counter(call.args[0] for call in open_stream.call_args_list).values()) <= 2
+        waiter.result()

@@ -1,6 +1,7 @@
 """How locks and sessions end."""
 
 import contextlib
+import enum
 import os
 import signal
 import sys
@@ -232,3 +233,33 @@ def test_waiter_keeps_waiting_for_predecessor_that_moved(client: quorate.Client,
     assert not futures.wait([waiter], 0.3).done
     client.delete_key(key)
     assert waiter.result().is_valid()
+
+
+def test_lock_name_is_value_of_enum_member(client: quorate.Client) -> None:
+    class LockName(str, enum.Enum):
+        REPORT = "jobs/report"
+
+    with client.acquire_lock(LockName.REPORT) as lock:
+        assert lock.key == f"jobs/report/{lock.lease_id:x}"
+        assert (leader := client.get_leader(LockName.REPORT))
+        assert leader.key == lock.key
+    with client.try_lock(LockName.REPORT) as lock:
+        assert lock.key == f"jobs/report/{lock.lease_id:x}"
+
+
+def test_repeated_enqueue_does_not_adopt_earlier_guard(client: quorate.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    holder = client.open_session()
+
+    def repeat_enqueue(lock: quorate.Lock, context: Context, value: bytes) -> tuple[pb.KeyValue, int]:
+        monkeypatch.undo()
+        lock._enqueue_key(context, value)
+        # A lost response sets no token.
+        lock.token = 0
+        client.run_transaction(Delete(lock.key), Put(f"jobs/a/{holder.lease_id:x}", "", holder.lease_id))
+        return lock._enqueue_key(context, value)
+
+    monkeypatch.setattr(quorate.Lock, "_enqueue_key", repeat_enqueue)
+    with pytest.raises(quorate.LockHeldError):
+        client.try_lock("jobs/a")
+    holder.close()
+    client.acquire_lock("jobs/a", TIMEOUT)

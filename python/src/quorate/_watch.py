@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import math
 import threading
 from collections.abc import Callable, Iterator
 
@@ -119,6 +120,8 @@ class Watcher:
             else:
                 selector.request_search()
                 delay = min(2 * delay, PROGRESS_INTERVAL)
+        # A return half-closes the stream, which etcd's grpc-proxy then ends.
+        context.sleep_unless_ended(math.inf)
 
     def _handle_response(self, response: pb.WatchResponse, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> bool:
         changes = [event.key_value for event in response.events if event.key_value.mod_revision > self.revision]

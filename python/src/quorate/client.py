@@ -19,7 +19,7 @@ from ._resolver import Resolver
 from ._settings import FilePath, TLSFiles, parse_endpoints
 from .cache import Cache
 from .errors import ClosedError, ClusterChangedError, DeadlineExceededError, LeaseUnconfirmedError, LockHeldError, QuorateError
-from .lock import Lock, TokenOvertakenError, find_holder, is_contender
+from .lock import Lock, TokenOvertakenError, find_holder, is_contender, normalize_name
 from .session import Session
 from .transactions import (
     Condition,
@@ -161,7 +161,7 @@ class Client:
         """Take a random one of the free locks among names, or raise LockHeldError. A held lock costs no write."""
         if not names:
             raise ValueError("names is empty, expected at least one lock name")
-        shuffled = jitter.sample(names, len(names))
+        shuffled = jitter.sample(list(map(normalize_name, names)), len(names))
         for start in range(0, len(shuffled), _NAMES_PER_READ):
             for name in self._list_free_locks(shuffled[start : start + _NAMES_PER_READ]):
                 with contextlib.suppress(LockHeldError):
@@ -170,7 +170,7 @@ class Client:
 
     def acquire_leadership(self, name: str, value: bytes | str, timeout: float | None = None) -> Lock:
         """Wait until this candidate leads the election. An election is a lock whose key holds value, so closing the lock resigns."""
-        encode_key(name)
+        name = normalize_name(name)
         if timeout is not None and not timeout > 0:
             raise ValueError(f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait")
         try:
@@ -180,7 +180,7 @@ class Client:
 
     def get_leader(self, name: str) -> KeyValue | None:
         """Return the key of the election's first candidate, unless that still waits. Its create_revision is the fencing token."""
-        encode_key(name)
+        name = normalize_name(name)
         with self._open_request_context() as context:
             leader = find_holder(self._connection, context, name)
         return decode_key_value(leader) if leader else None

@@ -36,7 +36,12 @@ _WAIT_MARKER_SUFFIX = "/waiting"
 
 
 class TokenOvertakenError(QuorateError):
-    """A try-lock may have been granted a higher fencing token than a waiter's."""
+    """A try-lock may have been granted a higher fencing token than a waiter's, or a guard predates its key."""
+
+
+def normalize_name(name: str) -> str:
+    """Validate name, and return it as decode_key does. An f-string formats a subclass of str, such as an Enum, differently."""
+    return decode_key(encode_key(name))
 
 
 def is_contender(name: str, stored: pb.KeyValue) -> bool:
@@ -150,6 +155,9 @@ class Lock(Session):
         with Context(wait_context, self._context) as context:
             guard, revision = self._enqueue_key(context, value)
             self._grant.delete_remaining_keys = self._delete_permanent_key
+            if guard.lease_id == self.lease_id and guard.create_revision != self.token:
+                # An unanswered attempt created the guard, and its key was deleted. Another contender may precede the new key.
+                raise TokenOvertakenError
             self._watch_own_key(self.token)
             if guard.lease_id != self.lease_id:
                 guard, revision = self._wait_in_queue(context, should_wait)
