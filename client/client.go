@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -70,6 +71,9 @@ type Client struct {
 	rawKV      etcdserverpb.KVClient
 	ttlSeconds int64
 	owner      string
+	// retrySlots has the capacity maxRetryCount. retrySucceeded is closed and replaced when a rejected lease is renewed.
+	retrySlots     chan struct{}
+	retrySucceeded atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// sessions is nil after Close.
@@ -90,7 +94,7 @@ func New(config Config) (*Client, error) {
 	// The owner is only displayed, so it may lack the host name.
 	hostName, _ := os.Hostname()
 	rawKV := etcdserverpb.NewKVClient(connection)
-	return &Client{
+	c := &Client{
 		KV:           clientv3.NewKVFromKVClient(rawKV, nil),
 		connection:   connection,
 		rawKV:        rawKV,
@@ -98,7 +102,10 @@ func New(config Config) (*Client, error) {
 		owner:        cmp.Or(config.Owner, fmt.Sprintf("%s pid %d", hostName, os.Getpid())),
 		sessions:     map[*Session]struct{}{},
 		idleSessions: map[*Session]struct{}{},
-	}, nil
+		retrySlots:   make(chan struct{}, maxRetryCount),
+	}
+	c.retrySucceeded.Store(new(make(chan struct{})))
+	return c, nil
 }
 
 // BindToCluster returns a context for requests that refer to revisions of the cluster that the client has used so far.

@@ -26,6 +26,9 @@ const (
 	retryFraction = 0.1
 )
 
+// maxRetryCount limits a client's concurrent renewals of rejected leases, which would otherwise delay those of permitted ones.
+const maxRetryCount = 64
+
 // releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
 const releaseTimeout = 5 * time.Second
 
@@ -146,10 +149,13 @@ func (s *Session) getTimeUntil(ttlFraction float64) time.Duration {
 func (s *Session) maintainLease() {
 	c := s.client
 	for sleepUnlessDone(s.ctx, max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))) {
-		if c.removeIdleSession(s) {
+		switch {
+		case c.removeIdleSession(s):
 			// The lease has no keys, so it needs no revocation.
 			s.cancel(ErrLeaseEnded)
-		} else {
+		case s.isRejected:
+			s.retryRejectedRenewal()
+		default:
 			// After any error, the loop tries again until the deadline.
 			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
 		}
@@ -167,6 +173,21 @@ func (s *Session) maintainLease() {
 	delete(c.idleSessions, s)
 	c.mutex.Unlock()
 	close(s.finished)
+}
+
+// retryRejectedRenewal waits for one of maxRetryCount slots, or until another rejected lease is renewed, which suggests a restored permission.
+func (s *Session) retryRejectedRenewal() {
+	c := s.client
+	select {
+	case c.retrySlots <- struct{}{}:
+		defer func() { <-c.retrySlots }()
+	case <-*c.retrySucceeded.Load():
+	case <-s.ctx.Done():
+		return
+	}
+	if c.connection.sendRequest(s.ctx, true, s.sendRenewal) == nil && s.ctx.Err() == nil {
+		close(*c.retrySucceeded.Swap(new(make(chan struct{}))))
+	}
 }
 
 func (s *Session) releaseKeys(ctx context.Context) (err error) {

@@ -22,4 +22,10 @@ the burst of streams delayed its probes, and each move canceled them. Most runs 
 **Open in the Go package.** The rejections cause that loss, also without the race detector. On one or two cores, 369 to 3,085 of 5,000 permitted sessions ended beside 5,000 forbidden ones, and none in 4 runs without the revocation.
 Each rejection on the shared stream costs every unanswered lease a stream of its own, which saturates the core. Retrying a rejected lease every 10% of the TTL, and keeping it isolated after a transient error, still lost 380 to 2,580 in 4 of 5 runs, and was dropped.
 The package now uses unary calls and that retry period, as Python does. It still lost sessions in 3 of 4 runs, and in 2 of 4 with at most 1,000 concurrent calls, which was dropped.
-`TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions` shows it.
+
+**A partial fix.** Counting the calls showed that their responses filled the test's link at about 2,600 a second. Retries of rejected leases took much of that, and delayed the probes, so the client changed its link and canceled the calls.
+Only 64 such retries now run at a time, and first attempts stay unlimited. The case then passed 6 of 6 runs, against 1 of 4 before. With five runs and other tests on four cores, it still failed in 4 of 10, because each lease needs one call of its own.
+
+**Cost.** If the permission returns for a few of thousands of rejected leases, they wait for their turn, a round trip for every 64. The first success releases all.
+
+**Tests.** `TestRetriesOfRejectedRenewalsAreLimitedUntilOneSucceeds`. `TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions` shows the rest, but only on a contended core.

@@ -4,11 +4,16 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"quorate/client"
 	"quorate/internal/testutil"
@@ -25,6 +30,52 @@ func TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions(t *testing.T) {
 	testutil.ExpectFailure(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	checkRejectedRenewals(t, 5000)
+}
+
+func TestRetriesOfRejectedRenewalsAreLimitedUntilOneSucceeds(t *testing.T) {
+	t.Parallel()
+	const sessionCount, maxRetryCount, ttlSeconds = 100, 64, 30
+	upstream := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	var rejectedLeases sync.Map
+	var retryCount atomic.Int64
+	permits := make(chan struct{}, 1)
+	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+			if info.FullMethod != etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+				return handleCall(service, stream)
+			}
+			var request etcdserverpb.LeaseKeepAliveRequest
+			if err := stream.RecvMsg(&request); err != nil {
+				return err
+			}
+			if _, isRetry := rejectedLeases.LoadOrStore(request.ID, true); !isRetry || request.ID == 0 {
+				return rpctypes.ErrGRPCPermissionDenied
+			}
+			retryCount.Add(1)
+			select {
+			case <-permits:
+				return stream.SendMsg(&etcdserverpb.LeaseKeepAliveResponse{ID: request.ID, TTL: ttlSeconds})
+			case <-stream.Context().Done():
+				retryCount.Add(-1)
+				return stream.Context().Err()
+			}
+		})
+	})
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttlSeconds * time.Second})
+	var openers errgroup.Group
+	for range sessionCount {
+		openers.Go(func() error {
+			_, err := store.NewSession(t.Context())
+			return err
+		})
+	}
+	testutil.RequireNoError(t, openers.Wait())
+	testutil.WaitUntil(t, "the retries have started", func() bool { return retryCount.Load() >= maxRetryCount })
+	time.Sleep(time.Second)
+	// A change of the link briefly counts a retry twice.
+	testutil.WaitUntil(t, "the retries are at their limit", func() bool { return retryCount.Load() == maxRetryCount })
+	permits <- struct{}{}
+	testutil.WaitUntil(t, "all leases are retried", func() bool { return retryCount.Load() >= sessionCount })
 }
 
 // checkRejectedRenewals revokes the permission of deniedCount sessions. As many others must survive.
