@@ -42,7 +42,9 @@ By calculation, a TTL of 2 s tolerates a delay of only 0.3 s there.
 **Fix.** If a renewal has waited behind the probe for 5% of the TTL, the lease is also renewed by a half-closed stream, which on the wire is a unary call.
 grpc-proxy ends each such stream with an error, so its success proves the renewal. Both cases now keep their locks.
 
-**Cost.** Up to 64 concurrent calls for each client while a new stream is unanswered. Python starts them every 2% of the TTL or more often.
+**Cost.** Up to 64 concurrent calls for each client while a new stream is unanswered.
+
+Python started only 64 in each 2% of the TTL. With the stream's responses discarded inside the client, it lost 788 of 3,000 leases. Each success now starts the next call, and none was lost (`test_bypass_of_probe_is_not_limited_by_its_period`).
 
 Isolated leases rely on the same proof. Python trusted the probe of another stream for them, and behind grpc-proxy repeated their calls until they ended. Now they return to the shared stream.
 
@@ -68,3 +70,8 @@ Now the remaining TTL is polled for every TTL, from 50% of it on. By calculation
 
 That tester lost such locks at a round trip of 80 ms. etcd reports a remaining TTL of at most 1 s, and the work must stop 0.6 s before expiry, so each reading lasts 0.4 s from its send time.
 More margin than that would shorten the time to stop. Overlapping calls could approach it, and were not tried. `TestKnownIssueShortSessionEndsBehindDistantGRPCProxy` shows it.
+
+Behind two grpc-proxies, another tester lost 8 of 100 such locks at a round trip of 8 ms.
+
+A scheduling delay has the same effect, and failed `TestShortSessionsLastBehindGRPCProxy` in 1 of 24 runs on saturated cores.
+That test now measures the delay with etcd's client, and discards a run with a loss only if the delay exceeded 140 ms. It passes only after a run without a loss.

@@ -22,7 +22,7 @@ A lasting refusal repeats the compaction, so the locks of both packages now hand
 
 ## Python's waiters were late
 
-**Found by** a tester (a model) that wrote none of the code. Three contenders behind grpc-proxy waited for a free lock for up to 3 s on Quorate, and until their timeout of 25 s on etcd.
+**Found by** a tester (a model) that wrote none of the code. Three contenders behind grpc-proxy waited for a free lock for up to 3 s on Quorate, and until their timeout of 25 s on etcd. A holder also missed a try-lock that followed the deletion of its guard.
 
 **Cause.** A waiter half-closed its watch streams, which grpc-proxy then ends, so each event raced with the end of its stream.
 
@@ -38,3 +38,6 @@ grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownI
 
 - With several endpoints and without auth, only one server sees the watch of `__lostleader`, so another's refusal at its limit of watches is dropped.
 - After any compaction, a new watch joins the ended one of the same range while some client has not canceled that. A package therefore cannot recover by restarting a silent watch.
+
+grpc-proxy also drops progress requests. A tester (a model) that wrote none of the code saw an idle cache report itself current in only a third of its samples (`TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy`).
+Comparing the prefix in each sample could prove that it is unchanged, at the cost of a scan every second. That was not tried.

@@ -17,6 +17,10 @@ from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address, wait_unti
 import quorate
 from quorate import _etcd_pb2 as pb
 from quorate import _watch
+from quorate._context import Context, read_clock
+from quorate._link import Link
+from quorate._renewer import Lease, _RenewalStream
+from quorate._resolver import Resolver
 
 
 class ReorderingRelay(grpc.GenericRpcHandler):  # type: ignore[misc]
@@ -243,3 +247,14 @@ def test_waiter_keeps_its_watches_behind_grpc_proxy(deployment: Deployment, monk
             # A waiter watches its predecessor and the key NAME, on each link that the client uses.
             assert max(collections.Counter(call.args[0] for call in open_stream.call_args_list).values()) <= 2
         waiter.result()
+
+
+def test_bypass_of_probe_is_not_limited_by_its_period(deployment: Deployment) -> None:
+    deployment.start_replica()
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        grants = [pb.LeaseResponse(lease_id=client.open_session().lease_id, ttl=LONG_TTL) for _ in range(150)]
+        link = deployment.enter_context(contextlib.closing(Link(deployment.address, Resolver(), None, Context())))
+        stream, send_time = _RenewalStream(link, []), read_clock() - LONG_TTL / 4
+        stream.unanswered = {grant.lease_id: (Lease(grant, send_time, Context()), send_time) for grant in grants}
+        stream.bypass_probe()
+        wait_until(lambda: all(lease.send_time > send_time for lease, _ in stream.unanswered.values()))

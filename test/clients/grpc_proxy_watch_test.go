@@ -129,3 +129,16 @@ func TestKnownIssueGRPCProxyDropsRefusalOfEtcd(t *testing.T) {
 		t.Fatal("the watch has neither delivered its event nor ended after 5 s")
 	}
 }
+
+// grpc-proxy drops progress requests, so only the periodic notices advance an idle cache.
+func TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	f := newLibraryFixture(t, startGRPCProxy(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()[0]))
+	cache := testutil.RequireResult(f.store.NewCache(f.ctx, "idle/"))(t)
+	testutil.RequireResult(f.store.Put(f.ctx, "other", ""))(t)
+	time.Sleep(5 * time.Second)
+	if status := cache.GetStatus(); !status.IsCurrent {
+		t.Fatalf("the status is %+v, expected a current cache", status)
+	}
+}

@@ -94,6 +94,9 @@ class _RenewalStream:
         self._poll_time = 0.0
         self._polled_leases: set[Lease] = set()
         self._bypassing_leases: set[Lease] = set()
+        # The last lease has the oldest renewal. _bypass_mutex guards the list, and additions to _bypassing_leases.
+        self._bypass_queue: list[Lease] = []
+        self._bypass_mutex = threading.Lock()
 
     def record_response(self, response: pb.LeaseResponse) -> None:
         if response.lease_id == _PROBE_LEASE_ID:
@@ -111,23 +114,37 @@ class _RenewalStream:
     def bypass_probe(self) -> None:
         if self._probe_ttl is not None:
             return
-        for lease, send_time in sorted(self.unanswered.copy().values(), key=lambda request: request[0].send_time):
-            if len(self._bypassing_leases) >= _MAX_BYPASS_COUNT:
-                return
-            is_due = read_clock() - send_time >= _BYPASS_FRACTION * lease.ttl and lease.get_time_until(_RENEW_FRACTION) <= 0
-            if is_due and lease not in self._bypassing_leases and not lease.context.get_cause():
-                self._start_unary_renewal(lease)
+        due_leases = [
+            lease
+            for lease, send_time in self.unanswered.copy().values()
+            if read_clock() - send_time >= _BYPASS_FRACTION * lease.ttl and lease.get_time_until(_RENEW_FRACTION) <= 0
+        ]
+        with self._bypass_mutex:
+            self._bypass_queue = sorted(due_leases, key=lambda lease: -lease.send_time)
+        for _ in range(_MAX_BYPASS_COUNT):
+            self._start_unary_renewal()
 
-    def _start_unary_renewal(self, lease: Lease) -> None:
+    def _take_bypass_lease(self) -> Lease | None:
+        with self._bypass_mutex:
+            while self._bypass_queue and self._probe_ttl is None and len(self._bypassing_leases) < _MAX_BYPASS_COUNT:
+                if (lease := self._bypass_queue.pop()) not in self._bypassing_leases and not lease.context.get_cause():
+                    self._bypassing_leases.add(lease)
+                    return lease
+        return None
+
+    def _start_unary_renewal(self) -> None:
+        """Renew the most urgent lease of _bypass_queue, if a call is free, and after a success the next one."""
+        if not (lease := self._take_bypass_lease()):
+            return
         send_time = read_clock()
 
         def handle_response(response: pb.LeaseResponse | None) -> None:
+            self._bypassing_leases.discard(lease)
             # The stream reports the end of the lease.
             if response is not None and response.ttl > 0:
                 lease.record_renewal(response, send_time)
-            self._bypassing_leases.discard(lease)
+                self._start_unary_renewal()
 
-        self._bypassing_leases.add(lease)
         self._link.start_lease_call(_RENEWAL_METHOD, lease.id, self._metadata, lease.ttl, handle_response)
 
     def poll_remaining_ttls(self) -> None:
