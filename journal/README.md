@@ -207,11 +207,13 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-silent-connection](proxy-silent-connection.md) | A silent data connection stalled a proxy for 15 s |
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
+| [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
+| [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
