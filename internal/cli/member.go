@@ -98,6 +98,10 @@ func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) 
 	if getFirstAddress(old.PeerURLs) == address {
 		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
 			describeMember(old), address)
+		// The membership does not record the role of a predecessor that the operator has removed.
+		if old.IsLearner {
+			fmt.Fprintf(admin.progress, "that member is a learner; if it replaces a voter, run `quorate member promote %s`\n", address)
+		}
 		return nil
 	}
 	name := describeMember(old)

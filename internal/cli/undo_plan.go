@@ -41,6 +41,7 @@ type undoPlan struct {
 	hasHistoryGap bool
 	// file holds stepCount steps.
 	// A step is a KeyValue with the value to write, or the Version 0 for a deletion, and the ModRevision that the key must still have.
+	// Its CreateRevision holds the length of the value that it replaces.
 	file      *os.File
 	stepCount int64
 }
@@ -132,6 +133,7 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			continue
 		}
 		step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
+		step.CreateRevision = int64(len(after.GetValue()))
 		action := p.getStepAction(step)
 		if before.GetLease() != 0 || after.GetLease() != 0 || p.history.hadLease(key) {
 			action = actionKeepLeased
@@ -142,6 +144,10 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 		}
 	}
 	return cmp.Or(context.Cause(ctx), steps.Flush())
+}
+
+func isShrinkingStep(step *mvccpb.KeyValue) bool {
+	return step.Version == 0 || int64(len(step.Value)) < step.CreateRevision
 }
 
 func (p *undoPlan) getStepAction(step *mvccpb.KeyValue) undoAction {

@@ -64,14 +64,19 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 	})
 	w.finishCtx = finishCtx
 
+	var pendingBatches sync.WaitGroup
 	var batch []*mvccpb.KeyValue
 	batchBytes, visitedCount := 0, int64(0)
 	sendBatch := func() {
 		steps := batch
-		writers.Go(func() error { return w.writeBatch(ctx, steps) })
+		pendingBatches.Add(1)
+		writers.Go(func() error {
+			defer pendingBatches.Done()
+			return w.writeBatch(ctx, steps)
+		})
 		batch, batchBytes = nil, 0
 	}
-	err := w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
+	addStep := func(step *mvccpb.KeyValue) {
 		action := w.getStepAction(step)
 		if action == actionKeepChanged {
 			return
@@ -87,8 +92,20 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 			reportProgress(visitedCount, w.stepCount)
 		}
 		batch, batchBytes = append(batch, step), batchBytes+stepBytes
-	})
-	sendBatch()
+	}
+	// The steps that free space come first, so that no intermediate state exceeds a quota that the first and the last one fit.
+	var err error
+	for _, selectsShrinking := range []bool{true, false} {
+		if err == nil {
+			err = w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
+				if isShrinkingStep(step) == selectsShrinking {
+					addStep(step)
+				}
+			})
+			sendBatch()
+			pendingBatches.Wait()
+		}
+	}
 	return cmp.Or(writers.Wait(), err)
 }
 

@@ -253,9 +253,10 @@ func (s *server) serveClients(ctx context.Context) error {
 
 	<-ctx.Done()
 	s.config.Logger.Info("shutting down")
-	s.locks.Shutdown()
+	s.locks.BeginDrain()
 	s.replica.HandOverLeadership()
 	clientServer.Drain(drainTimeout)
+	s.locks.Shutdown()
 	stopReplica()
 	return tasks.Wait()
 }

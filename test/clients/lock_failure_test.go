@@ -163,6 +163,27 @@ func TestShutdownDeletesKeysOfWaitingCalls(t *testing.T) {
 	}
 }
 
+func TestShutdownFailsNoLockCallWithinItsFirstSecond(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	followers := c.ListReplicasExcept(leader)
+	client := followers[1].NewClient()
+	for _, stopped := range []*cluster.Replica{followers[0], leader} {
+		holder := testutil.RequireResult(callLock(t.Context(), client, stopped.Name, grantLease(t, client)))(t)
+		startTime := time.Now()
+		waiter := startWaiter(t, t.Context(), stopped.NewClient(), stopped.Name, grantLease(t, client))
+		stopped.SendSignal(syscall.SIGTERM)
+		stopped.WaitForLog("shutting down")
+		testutil.RequireResult(client.Delete(t.Context(), string(holder.Key)))(t)
+		if err := (<-waiter).err; err != nil && time.Since(startTime) < time.Second {
+			t.Fatalf("Lock returned %v after %v, expected no error within 1 s", err, time.Since(startTime))
+		}
+		stopped.WaitForExit()
+		c.StartAll()
+	}
+}
+
 func TestEnablingAuthDeletesKeyOfAnonymousWaiter(t *testing.T) {
 	t.Parallel()
 	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()

@@ -156,6 +156,18 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 	c.StartAll()
 }
 
+func TestReplaceWithoutPredecessorNamesPromotionOfLearner(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	learner := c.AddReplica("replacement")
+	requireOutput(t, learner.PeerAddress, c.RunQuorate, "member", "add", "--learner", learner.Name, learner.PeerAddress)
+	command := cluster.NewProcess(t, "replace", slices.Concat([]string{"member", "replace", learner.Name, learner.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()...))...)
+	command.Start()
+	if command.WaitForExit(); !strings.Contains(command.ReadLog(), "quorate member promote "+learner.PeerAddress) {
+		t.Fatalf("the output is %q, expected the command that promotes the learner", command.ReadLog())
+	}
+}
+
 // Until a member has started, the cluster stores only a hash of its name.
 func TestReplaceByAddressKeepsNameOfUnstartedLearner(t *testing.T) {
 	t.Parallel()

@@ -81,7 +81,11 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(s.shutdownCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	drainDeadline := clock.ReadMonotonic() + maxDrainedCallAge
+	defer context.AfterFunc(s.drainCtx, func() {
+		clock.SleepUnlessDone(s.shutdownCtx, drainDeadline-clock.ReadMonotonic())
+		cancel(rpctypes.ErrGRPCStopped)
+	})()
 	slotCtx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

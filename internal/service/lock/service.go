@@ -28,6 +28,9 @@ import (
 // shutdownTimeout covers an election. Only a process without a quorum waits that long.
 const shutdownTimeout = 3 * time.Second
 
+// maxDrainedCallAge is the age at which a call fails after BeginDrain.
+const maxDrainedCallAge = time.Second
+
 var (
 	errMissingName  = status.Error(codes.InvalidArgument, `"name" field must be provided`)
 	errMissingLease = status.Error(codes.InvalidArgument, `"lease" field must be provided: grant a lease and keep it alive`)
@@ -56,6 +59,9 @@ type Service struct {
 	// shutdownCtx ends when Shutdown is called, and stoppedCtx when it returns.
 	shutdownCtx, stoppedCtx       context.Context
 	beginShutdown, finishShutdown context.CancelFunc
+	// drainCtx ends when BeginDrain or Shutdown is called.
+	drainCtx   context.Context
+	beginDrain context.CancelFunc
 	// calls counts the Lock and Campaign calls and their withdrawals.
 	calls sync.WaitGroup
 
@@ -77,6 +83,7 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 		getClusterVersion: func() uint32 { return 0 },
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
+	s.drainCtx, s.beginDrain = context.WithCancel(s.shutdownCtx)
 	s.stoppedCtx, s.finishShutdown = context.WithCancel(context.Background())
 	v3lockpb.RegisterLockServer(registrar, s)
 	v3electionpb.RegisterElectionServer(registrar, s)
@@ -93,6 +100,9 @@ func (s *Service) RefuseUnderOverload(router *rpc.Router) {
 	router.SetCallLimit(s.conn.limiter, v3lockpb.Lock_Lock_FullMethodName, v3electionpb.Election_Campaign_FullMethodName,
 		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName)
 }
+
+// BeginDrain fails each call with Unavailable once it has lasted for maxDrainedCallAge. Shutdown must follow.
+func (s *Service) BeginDrain() { s.beginDrain() }
 
 // Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when
 // their keys are deleted or shutdownTimeout has passed. conn must work until then.

@@ -1,0 +1,11 @@
+# `member replace` did not mention that the replacement was still a learner
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** With four voters, one of them dead, `member replace` failed with `remove failed members first`. After that removal, its repetition printed `nothing to replace`, and the new member stayed a learner.
+
+**Cause.** Without the old member, the membership equals that after the complete replacement of a learner, whose repetition must succeed and promote nothing.
+
+**Change.** The command cannot decide between the two, so it says that the member is a learner, and prints the `member promote` command. The exit code is still 0.
+
+**Test.** `TestReplaceWithoutPredecessorNamesPromotionOfLearner` failed before.
