@@ -235,6 +235,8 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |
 | [canceled-write](canceled-write.md) | A write committed after its client's deadline |
+| [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
+| [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
 | [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
@@ -244,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
+| [undo-under-quota](undo-under-quota.md) | `undo` stopped under a quota that both states fit |
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 | [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |
 | [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
