@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -21,6 +23,9 @@ const (
 	baseTransferTimeout       = 30 * time.Second
 	minTransferBytesPerSecond = 4 << 20
 )
+
+// maxResumptionDelay bounds the backoff between refused attempts to continue a response.
+const maxResumptionDelay = 500 * time.Millisecond
 
 var errResponseChanged = status.Error(codes.Unavailable, "quorate proxy: the upstream failed during the response, and the next one's response differs")
 
@@ -36,6 +41,7 @@ type streamedResponse struct {
 	// sentBytes of the body have sentChecksum.
 	bodyBytes, sentBytes int
 	sentChecksum         uint32
+	transferDeadline     time.Duration
 }
 
 // isResumable reports whether a further attempt can be made to return the same response.
@@ -51,9 +57,11 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 	s.header, encodedHeader = s.readHeader()
 	c.proxy.term.recordHeader(&s.header)
 	s.bodyBytes = source.totalBytes - len(encodedHeader)
+	timeout := baseTransferTimeout + time.Duration(source.totalBytes/minTransferBytesPerSecond)*time.Second
+	s.transferDeadline = clock.ReadMonotonic() + timeout
 	c.client.(rpc.Call).ReplyInParts(rpc.PartialResponse{
 		TotalBytes: source.totalBytes,
-		Timeout:    baseTransferTimeout + time.Duration(source.totalBytes/minTransferBytesPerSecond)*time.Second,
+		Timeout:    timeout,
 		WritePart: func(write func([]byte)) error {
 			if s.sentBytes == 0 {
 				write(encodedHeader)
@@ -89,8 +97,7 @@ func (s *streamedResponse) getChunk() []byte {
 func (s *streamedResponse) writeChunk(write func([]byte)) error {
 	chunk := s.getChunk()
 	for s.streamCount = 1; s.canReopenStream(s.nextErr) && !errors.Is(s.nextErr, errResponseChanged); chunk = s.getChunk() {
-		s.next.ClearBytes()
-		if err := s.resumeResponse(); err != nil {
+		if err := s.resumeWithRetries(); err != nil {
 			s.next.ClearBytes()
 			s.nextErr = err
 		}
@@ -102,6 +109,22 @@ func (s *streamedResponse) writeChunk(write func([]byte)) error {
 		return s.method.convertError(s.nextErr)
 	}
 	return s.nextErr
+}
+
+// resumeWithRetries repeats the attempts that an upstream refuses temporarily, because a client cannot receive a refusal inside a response.
+func (s *streamedResponse) resumeWithRetries() error {
+	for delay := retryDelay; ; delay = min(2*delay, maxResumptionDelay) {
+		s.next.ClearBytes()
+		err := s.resumeResponse()
+		isTemporary := status.Code(err) == codes.ResourceExhausted || batchrpc.IsReplicaFailure(err)
+		if !isTemporary || clock.ReadMonotonic() >= s.transferDeadline {
+			return err
+		}
+		if time.Sleep(delay); s.checkAttempt() != nil {
+			return err
+		}
+		s.streamCount--
+	}
 }
 
 // resumeResponse replaces source by a response whose next bytes are those that the client lacks.
