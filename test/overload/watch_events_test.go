@@ -62,8 +62,7 @@ func TestLargeReadsOnNarrowLinkStarveNoWatchOfTheirClient(t *testing.T) {
 	watchBesideLargeReads(t, 8, func(hasAllEvents func() bool) { testutil.WaitUntil(t, "all events have arrived", hasAllEvents) })
 }
 
-func TestKnownIssueManyLargeReadsStarveWatchOfTheirClient(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestManyLargeReadsStarveNoWatchOfTheirClient(t *testing.T) {
 	watchBesideLargeReads(t, 40, func(hasAllEvents func() bool) {
 		if time.Sleep(10 * time.Second); !hasAllEvents() {
 			t.Error("events are missing 10 s after the last put, expected all")

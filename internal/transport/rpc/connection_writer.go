@@ -40,6 +40,8 @@ type writerState struct {
 	isWriting   bool
 	// outputPartBytes and unsentPartBytes are upper bounds of the frames in output and unsent whose stream has sendsParts.
 	outputPartBytes, unsentPartBytes int
+	// partShareBytes is the amount by which the streams with sendsParts are below their share of the recent output.
+	partShareBytes int
 	// isWriteBlocked means that the poller continues the write on EPOLLOUT.
 	isWriteBlocked bool
 	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
@@ -95,6 +97,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	if c.progressPings.appendData(&c.output, s.id, data[:byteCount]); s.sendsParts {
 		c.outputPartBytes += c.output.GetLength() - previousBytes
 	}
+	s.countPartShareLocked(byteCount)
 	s.countBytesLocked(byteCount)
 	return byteCount
 }
@@ -117,7 +120,10 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 func (c *connection) drainBlockedStreamsLocked() {
 	// New messages can keep output above writableOutputBytes, so each write has room for one quantum.
 	limitBytes := max(writableOutputBytes, c.output.GetLength()+blockedStreamQuantumBytes)
-	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < limitBytes {
+	for remainingPromotionCount := maxPromotionsPerWrite; len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < limitBytes; remainingPromotionCount-- {
+		if remainingPromotionCount > 0 && !c.promotePartStreamLocked() {
+			remainingPromotionCount = 0
+		}
 		s := c.streams.GetStream(c.blockedStreamIDs[0])
 		if s != nil && s.getStreamWindowLocked() > 0 && s.getSendableBytesLocked() <= 0 {
 			// The next round of the byteWindow continues with s.

@@ -2,15 +2,19 @@ package rpc
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/transport/reactor"
 )
 
 const (
 	// maxPartBytes bounds both one part and the connection's backlog of parts before it, and so the memory for a client that has stopped reading.
+	// Beside a backlog of responses, parts may take a share of the whole backlog instead.
 	maxPartBytes = 64 << 10
 	// reducedPartBytes replaces it while the output budget is exhausted.
 	reducedPartBytes = 4 << 10
+	// maxPromotionsPerWrite bounds the searches of blockedStreamIDs by promotePartStreamLocked.
+	maxPromotionsPerWrite = 32
 )
 
 func (c *connection) getMaxPartBytes() int {
@@ -20,7 +24,7 @@ func (c *connection) getMaxPartBytes() int {
 	return maxPartBytes
 }
 
-// GetWritableBytes implements ServerStream. With a closed window or a full output it returns 1: that pending byte causes the callback.
+// GetWritableBytes implements ServerStream. With a closed window it returns 1: that pending byte causes the callback.
 func (s *stream) GetWritableBytes() int {
 	c := s.connection
 	c.mutex.Lock()
@@ -33,7 +37,12 @@ func (s *stream) GetWritableBytes() int {
 		return 0
 	}
 	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
-		return max(min(s.getSendableBytesLocked(), c.getMaxPartBytes(), maxDirectOutputBytes-c.output.GetLength()), 1)
+		acceptedBytes := s.getSendableBytesLocked()
+		if c.pendingUnaryBytes > 0 {
+			// Waiting responses take the connection's windows before a callback can run, so the share must wait in pending too.
+			acceptedBytes = max(acceptedBytes, min(s.getStreamWindowLocked(), c.partShareBytes-(c.pendingBytes-c.pendingUnaryBytes)))
+		}
+		return max(min(acceptedBytes, c.getMaxPartBytes(), s.getDirectOutputRoomLocked()), 1)
 	}
 	s.needsWritable = true
 	s.enqueueWritableWaiterLocked()
@@ -50,7 +59,49 @@ func (s *stream) hasOutputRoomLocked() bool {
 		return c.hasOutputRoomLocked()
 	}
 	// Responses do not count, because their backlog can last for as long as the client makes calls.
-	return min(c.outputPartBytes, c.output.GetLength())+min(c.unsentPartBytes, c.unsentBytes) < c.getMaxPartBytes()
+	// Parts wait in the same queue, so their share of it is their share of the link.
+	limitBytes := c.getMaxPartBytes()
+	if limitBytes == maxPartBytes {
+		limitBytes = max(limitBytes, (c.output.GetLength()+c.unsentBytes)/eventShareDivisor)
+	}
+	return min(c.outputPartBytes, c.output.GetLength())+min(c.unsentPartBytes, c.unsentBytes) < limitBytes
+}
+
+// getDirectOutputRoomLocked returns how many bytes s may add to output without waiting in pending. It may be negative.
+func (s *stream) getDirectOutputRoomLocked() int {
+	c := s.connection
+	if s.sendsParts {
+		return maxDirectOutputBytes - min(c.outputPartBytes, c.output.GetLength())
+	}
+	return maxDirectOutputBytes - c.output.GetLength()
+}
+
+// countPartShareLocked follows the DATA frames of byteCount bytes.
+func (s *stream) countPartShareLocked(byteCount int) {
+	c, delta := s.connection, byteCount/eventShareDivisor
+	if s.sendsParts {
+		delta -= byteCount
+	}
+	c.partShareBytes = min(max(c.partShareBytes+delta, -maxPartBytes), maxPartBytes)
+}
+
+// promotePartStreamLocked moves the first blocked stream of renewals or parts before the responses, while parts are below their share.
+// Such a stream holds much less than a quantum, so it cannot wait for a quantum of each response. It reports whether it found one.
+func (c *connection) promotePartStreamLocked() bool {
+	if c.partShareBytes <= 0 || c.pendingUnaryBytes == 0 || c.pendingBytes == c.pendingUnaryBytes {
+		return false
+	}
+	index := slices.IndexFunc(c.blockedStreamIDs, func(id uint32) bool {
+		s := c.streams.GetStream(id)
+		return s != nil && (s.carriesRenewals || s.sendsParts)
+	})
+	if index < 0 {
+		return false
+	}
+	id := c.blockedStreamIDs[index]
+	copy(c.blockedStreamIDs[1:], c.blockedStreamIDs[:index])
+	c.blockedStreamIDs[0] = id
+	return true
 }
 
 // takeOutputLocked must precede the change of unsentBytes.

@@ -80,7 +80,7 @@ func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) 
 // appendBytesLocked queues data, after which followingBytes of the same message will be queued.
 func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
 	c := s.connection
-	if roomBytes := maxDirectOutputBytes - c.output.GetLength(); roomBytes > 0 && s.pending.GetLength() == 0 {
+	if roomBytes := s.getDirectOutputRoomLocked(); roomBytes > 0 && s.pending.GetLength() == 0 {
 		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
 	}
 	if len(data) > 0 {
