@@ -192,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-isolated-rack-renewals](proxy-isolated-rack-renewals.md) | Leases expired behind a rack proxy that was cut off |
 | [proxy-large-delete](proxy-large-delete.md) | A large delete delayed a proxy's unrelated watches |
 | [proxy-late-outage-errors](proxy-late-outage-errors.md) | With frozen replicas, reads failed after 14 s instead of 5 s |
+| [proxy-refused-resumption](proxy-refused-resumption.md) | A refusal ended a large Range after a failover |
 | [proxy-repeated-fetch](proxy-repeated-fetch.md) | A small proxy fetched a large event many times |
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
