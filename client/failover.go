@@ -9,11 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/credentials"
 
 	"quorate/internal/kv/outcome"
-	"quorate/internal/wire"
 )
 
 // journal/client-failover.md has the measurements behind these values.
@@ -30,8 +28,6 @@ const (
 	winningRoundCount = 3
 	// A spare whose probe exceeds probeTimeout is closed, so that the next one can reach another server of its endpoint.
 	probeTimeout = 5 * time.Second
-	// proxyStatusInterval exceeds spareInterval, so that a next spare that answers its probe is preferred (journal/reconnection-behind-writes.md).
-	proxyStatusInterval = time.Second
 	// silenceTimeout, or a longer searchDelay, without an answer to a probe ends the requests on a link that the client has left.
 	silenceTimeout = 500 * time.Millisecond
 	// A spare is connected in advance, at a random time within maxWarmUpDelay. Only a failed or silent link
@@ -43,10 +39,7 @@ const (
 	minSpareCount = 4
 )
 
-var (
-	errProbeLate      = errors.New("no probe was answered in time")
-	errProxyAvailable = errors.New("the proxy has an upstream in the client's cluster")
-)
+var errProbeLate = errors.New("no probe was answered in time")
 
 // selector chooses the link that carries the requests. It treats a dead, a frozen and a slow
 // server alike: a late request starts a search, which moves to a link that is clearly faster.
@@ -278,35 +271,13 @@ func (s *selector) probeOrOpenLink(ctx context.Context, l *link, address string)
 			return nil, err
 		}
 	}
-	if err = s.sendSpareProbe(ctx, l); err == nil || outcome.IsOverload(err) {
+	if err = l.sendProbe(ctx, probeTimeout); err == nil || outcome.IsOverload(err) {
 		return l, err
 	}
 	if l.channel.Close(); l.isBroken.Load() && !isNew {
 		return s.probeOrOpenLink(ctx, nil, address)
 	}
 	return nil, err
-}
-
-// sendSpareProbe is l.sendProbe. A proxy answers that only after all earlier writes, but renewals at once.
-// So while the current link is broken, it suffices that the proxy's own status names the client's cluster.
-func (s *selector) sendSpareProbe(ctx context.Context, l *link) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	clusterID := s.current.Load().cluster.id.Load()
-	go func() {
-		for clusterID != 0 && sleepUnlessDone(ctx, proxyStatusInterval) {
-			// This message type has only a header.
-			var response etcdserverpb.LeaseRevokeResponse
-			if s.current.Load().isBroken.Load() && l.channel.Invoke(ctx, wire.ProbeMethod, &etcdserverpb.StatusRequest{}, &response) == nil && response.GetHeader().GetClusterId() == clusterID {
-				cancel(errProxyAvailable)
-			}
-		}
-	}()
-	err := l.sendProbe(ctx, probeTimeout)
-	if err != nil && errors.Is(context.Cause(ctx), errProxyAvailable) {
-		l.clusterID, l.isIdentified, err = clusterID, true, nil
-	}
-	return err
 }
 
 func (s *selector) closeSpares() {

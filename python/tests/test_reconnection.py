@@ -4,12 +4,16 @@ import contextlib
 import os
 import socket
 import time
+from collections.abc import Callable, Iterator
 from concurrent import futures
 
+import pytest
 from conftest import HOST, TIMEOUT, Deployment, find_free_address
 
 import quorate
 from quorate._context import start_thread
+
+TTL = 10
 
 
 class Relay:
@@ -40,8 +44,10 @@ class Relay:
             target.shutdown(socket.SHUT_RDWR)
 
 
-def test_session_reconnects_to_proxy_with_write_backlog(deployment: Deployment) -> None:
-    ttl, rack_address, proxy_address = 10, find_free_address(), find_free_address()
+@contextlib.contextmanager
+def reconnect_during_write(deployment: Deployment, open_session: Callable[[quorate.Client], quorate.Session]) -> Iterator[quorate.Session]:
+    """Yield the result of open_session after its connection was closed. A write occupies its proxy's uplink throughout the block."""
+    rack_address, proxy_address = find_free_address(), find_free_address()
     deployment.start_replica()
     deployment.start_program(f"quorate proxy --listen {rack_address} --endpoints {deployment.address}")
     quorate.Client(rack_address, request_timeout=TIMEOUT).close()
@@ -50,16 +56,32 @@ def test_session_reconnects_to_proxy_with_write_backlog(deployment: Deployment) 
     with (
         futures.ThreadPoolExecutor() as executor,
         quorate.Client(proxy_address, request_timeout=TIMEOUT) as writer,
-        quorate.Client(client_relay.address, ttl=ttl, request_timeout=TIMEOUT) as client,
+        quorate.Client(client_relay.address, ttl=TTL, request_timeout=TIMEOUT) as client,
     ):
-        session = client.open_session()
+        session = open_session(client)
         uplink.bytes_per_second = 50_000
         write = executor.submit(writer.put_key, "large", os.urandom(1_400_000))
         time.sleep(0.5)
         for client_socket in client_relay.client_sockets.copy():
             with contextlib.suppress(OSError):
                 client_socket.shutdown(socket.SHUT_RDWR)
-        time.sleep(ttl)
-        assert session.is_valid()
+        yield session
         assert not write.done()
         uplink.bytes_per_second = float("inf")
+
+
+@pytest.mark.xfail(reason="journal/reconnection-behind-writes.md", run=bool(os.environ.get("QUORATE_KNOWN_ISSUES")))
+def test_known_issue_session_ends_at_reconnection_to_proxy_with_write_backlog(deployment: Deployment) -> None:
+    with reconnect_during_write(deployment, quorate.Client.open_session) as session:
+        time.sleep(TTL)
+        assert session.is_valid()
+
+
+def test_broken_lock_ends_after_reconnection_to_proxy_with_write_backlog(deployment: Deployment) -> None:
+    with (
+        reconnect_during_write(deployment, lambda client: client.acquire_lock("job")) as lock,
+        quorate.Client(deployment.address, request_timeout=TIMEOUT) as direct_client,
+    ):
+        assert isinstance(lock, quorate.Lock)
+        direct_client.delete_key(lock.key)
+        assert lock.wait_until_ended(TTL)

@@ -14,7 +14,10 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestSessionReconnectsToProxyWithWriteBacklog(t *testing.T) {
+const writeBacklogTTL = 10 * time.Second
+
+func TestKnownIssueSessionEndsAtReconnectionToProxyWithWriteBacklog(t *testing.T) {
+	testutil.ExpectFailure(t)
 	requireSessionMovesToProxyWithWriteBacklog(t, (*cluster.Endpoint).Kill)
 }
 
@@ -23,34 +26,88 @@ func TestKnownIssueSessionStaysOnFrozenProxyBesideWriteBacklog(t *testing.T) {
 	requireSessionMovesToProxyWithWriteBacklog(t, (*cluster.Endpoint).Pause)
 }
 
+func TestBrokenLockEndsAfterReconnectionToProxyWithWriteBacklog(t *testing.T) {
+	t.Parallel()
+	f := startWriteBacklogFixture(t)
+	lock := testutil.RequireResult(f.newClient(t, f.balancerAddress).Lock(t.Context(), "job"))(t)
+	f.startLargeWrite(t)
+	f.firstProxy.Kill()
+	f.requireLockEndsAfterDeletion(t, lock)
+}
+
+// The write starts within the 100 ms for which a holder defers the watches of its keys.
+func TestKnownIssueBrokenLockLastsWhileItsWatchWaitsBehindWrites(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	f := startWriteBacklogFixture(t)
+	lock := testutil.RequireResult(f.newClient(t, f.nextProxy.ClientAddress).Lock(t.Context(), "job"))(t)
+	f.startLargeWrite(t)
+	f.requireLockEndsAfterDeletion(t, lock)
+}
+
 // requireSessionMovesToProxyWithWriteBacklog applies injectFault to a session's proxy while the other proxy sends one write for longer than the TTL.
 func requireSessionMovesToProxyWithWriteBacklog(t *testing.T, injectFault func(*cluster.Endpoint)) {
 	t.Parallel()
-	const ttl, valueBytes, linkBytesPerSecond, maxConnectionCount = 10 * time.Second, 1_400_000, 50_000, 100
+	f := startWriteBacklogFixture(t)
+	session := testutil.RequireResult(f.newClient(t, f.balancerAddress).NewSession(t.Context()))(t)
+	writeResult := f.startLargeWrite(t)
+	injectFault(f.firstProxy)
+	select {
+	case <-session.Context().Done():
+		t.Errorf("the session ended with %q, expected it to outlast its TTL of %v", context.Cause(session.Context()), writeBacklogTTL)
+	case err := <-writeResult:
+		t.Errorf("the write returned %v, expected it to occupy the link for the TTL of %v", err, writeBacklogTTL)
+	case <-time.After(writeBacklogTTL):
+	}
+}
+
+// writeBacklogFixture has a load balancer that sends its first connection to firstProxy, and the others to nextProxy.
+type writeBacklogFixture struct {
+	rackProxy, firstProxy, nextProxy *cluster.Endpoint
+	balancerAddress                  string
+	// uplink connects nextProxy to rackProxy.
+	uplink *narrowLink
+}
+
+func startWriteBacklogFixture(t *testing.T) *writeBacklogFixture {
+	const maxConnectionCount = 100
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	firstProxy, link := c.StartProxy(), startNarrowLink(t, c.StartProxy())
-	nextProxy := c.StartProxyTo([]string{link.address})
-	backends := slices.Repeat([]*cluster.Backend{{Address: nextProxy.ClientAddress}}, maxConnectionCount)
-	backends[0] = &cluster.Backend{Address: firstProxy.ClientAddress}
-	store := testutil.RequireResult(client.New(client.Config{Endpoints: []string{cluster.StartBalancer(t, backends...)}, TTL: ttl}))(t)
-	defer store.Close()
-	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
-	writer, value := nextProxy.NewClient(), make([]byte, valueBytes)
+	f := &writeBacklogFixture{firstProxy: c.StartProxy(), rackProxy: c.StartProxy()}
+	f.uplink = startNarrowLink(t, f.rackProxy)
+	f.nextProxy = c.StartProxyTo([]string{f.uplink.address})
+	backends := slices.Repeat([]*cluster.Backend{{Address: f.nextProxy.ClientAddress}}, maxConnectionCount)
+	backends[0] = &cluster.Backend{Address: f.firstProxy.ClientAddress}
+	f.balancerAddress = cluster.StartBalancer(t, backends...)
+	return f
+}
+
+func (*writeBacklogFixture) newClient(t *testing.T, address string) *client.Client {
+	store := testutil.RequireResult(client.New(client.Config{Endpoints: []string{address}, TTL: writeBacklogTTL}))(t)
+	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+// startLargeWrite occupies uplink for 28 s, or until the end of the test. The channel receives the write's result.
+func (f *writeBacklogFixture) startLargeWrite(t *testing.T) <-chan error {
+	const valueBytes, linkBytesPerSecond = 1_400_000, 50_000
+	writer, value := f.nextProxy.NewClient(), make([]byte, valueBytes)
 	_, _ = rand.Read(value)
-	link.setRate(linkBytesPerSecond)
-	defer link.setRate(rate.Inf)
+	f.uplink.setRate(linkBytesPerSecond)
+	t.Cleanup(func() { f.uplink.setRate(rate.Inf) })
 	writeResult := make(chan error, 1)
 	go func() {
 		_, err := writer.Put(t.Context(), "large", string(value))
 		writeResult <- err
 	}()
 	time.Sleep(500 * time.Millisecond)
-	injectFault(firstProxy)
+	return writeResult
+}
+
+func (f *writeBacklogFixture) requireLockEndsAfterDeletion(t *testing.T, lock *client.Lock) {
+	testutil.RequireResult(f.rackProxy.NewClient().Delete(t.Context(), lock.Key))(t)
 	select {
-	case <-session.Context().Done():
-		t.Errorf("the session ended with %q, expected it to outlast its TTL of %v", context.Cause(session.Context()), ttl)
-	case err := <-writeResult:
-		t.Errorf("the write returned %v, expected it to occupy the link for the TTL of %v", err, ttl)
-	case <-time.After(ttl):
+	case <-lock.Context().Done():
+	case <-time.After(writeBacklogTTL):
+		t.Errorf("the lock is valid %v after the deletion of %q, expected it to end within that TTL", writeBacklogTTL, lock.Key)
 	}
 }

@@ -21,7 +21,6 @@ _SEARCH_DELAY_HALF_LIFE = 2.0
 _LATENCY_MARGIN = 0.01
 _WINNING_ROUND_COUNT = 3
 _PROBE_TIMEOUT = 5.0
-_PROXY_STATUS_INTERVAL = 1.0
 _SILENCE_TIMEOUT = 0.5
 _MAX_WARM_UP_DELAY = 10.0
 _ROTATION_INTERVAL = 20.0
@@ -139,24 +138,8 @@ class Selector:
         if not link or link.is_broken:
             link = self._spares[index] = self._open_link(self._spare_addresses[index])
         probe = link.start_probe(_PROBE_TIMEOUT)
-        if self.current.is_broken and self.current.cluster.id:
-            probe = self._add_status_fallback(link, probe, self.current.cluster.id)
         probe.add_done_callback(functools.partial(self._discard_failed_spare, link))
         return probe
-
-    def _add_status_fallback(self, link: Link, probe: _Probe, cluster_id: int) -> _Probe:
-        """Also succeed if a proxy's own status names cluster_id. It answers probe only after all earlier writes, but renewals at once."""
-        result: _Probe = futures.Future()
-
-        def wait_for_answer() -> RequestError | None:
-            while not futures.wait([probe], _PROXY_STATUS_INTERVAL).done:
-                if link.fetch_status_cluster_id(_PROXY_STATUS_INTERVAL) == cluster_id:
-                    link.cluster_id = cluster_id
-                    return None
-            return probe.result()
-
-        start_thread(lambda: result.set_result(wait_for_answer()))
-        return result
 
     def _discard_failed_spare(self, link: Link, probe: _Probe) -> None:
         if not _has_answer(probe) and link is not self.current:

@@ -181,15 +181,6 @@ class Link:
                 self.cluster.is_quorate = False
         return self.cluster.is_quorate
 
-    def fetch_status_cluster_id(self, timeout: float) -> int:
-        """Return the cluster ID of the server's status, or 0 after any error. A proxy answers without an upstream call."""
-        try:
-            stub = self._channel.unary_unary(_QUORATE_PROBE_METHOD, _serialize_message, pb.HeaderResponse.FromString)
-            return int(stub(pb.Empty(), timeout).header.cluster_id)
-        except (grpc.RpcError, ValueError):
-            # A closed channel raises ValueError.
-            return 0
-
     def start_probe(self, timeout: float) -> Future[RequestError | None]:
         """Start a call that needs a read barrier and no token. Its result is None if the server answers.
 
