@@ -17,6 +17,8 @@ type followerState struct {
 	promise time.Duration
 	// appendSendTime is like sendTime, but omits the heartbeats that overtake entries.
 	appendSendTime time.Duration
+	// leaderLogTime is the highest Message.LeaderLogTime received.
+	leaderLogTime time.Duration
 	// updateSuspicion sets these three. isReadyToReplace waits for the end of this node's promises.
 	suspicion                           Suspicion
 	isReadyToReplace, isLeaderAbandoned bool
@@ -99,6 +101,7 @@ func (n *Node) handleAppend(m *Message) {
 	}
 	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
 	f.isThrottled = m.NeedsThrottling
+	f.leaderLogTime = max(f.leaderLogTime, time.Duration(m.LeaderLogTime))
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)

@@ -14,8 +14,19 @@ const (
 // stampLogTime returns the log time of a new entry. Each step is at most the real time since the previous
 // entry was stamped, in this term or another, so log time between two entries never exceeds the real time between them.
 func (n *Node) stampLogTime() time.Duration {
-	step := min(n.now.Raw-n.lastEntryTime, maxLogTimeStep)
+	logTime := n.computeNextLogTime()
 	n.lastEntryTime = n.now.Raw
+	return logTime
+}
+
+// EstimateLogTime returns at least the log time that the leader would have given an entry when the latest read confirmed in this term arrived.
+// The applied log time trails that by the commit latency. Under a leader of an earlier release, it relies on the received entries.
+func (n *Node) EstimateLogTime() time.Duration {
+	return max(n.computeNextLogTime(), n.follower.leaderLogTime)
+}
+
+func (n *Node) computeNextLogTime() time.Duration {
+	step := min(n.now.Raw-n.lastEntryTime, maxLogTimeStep)
 	if step > 0 && n.areRenewalsStalled() {
 		step = 0
 	}

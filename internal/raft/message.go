@@ -78,6 +78,9 @@ type Message struct {
 	// Round and SendTime are set by the leader and echoed by followers. Voters echo a candidate's SendTime.
 	Round    uint64
 	SendTime time.Duration
+	// LeaderLogTime is the result of the leader's EstimateLogTime, in appends and heartbeats.
+	// It is sent in the position of Nonce, where earlier releases ignore it and send 0.
+	LeaderLogTime uint64
 	// Promise is how long after the echoed message the follower refuses to vote.
 	Promise time.Duration
 	// ReadSequence is a follower's latest read request, or the latest that the leader confirmed at ReadIndex.

@@ -58,9 +58,13 @@ func (m *Message) listNumbers() [12]*uint64 {
 	if m.Type == MessageAppendResponse {
 		matchOrCommitBoundIndex = &m.MatchIndex
 	}
+	nonceOrLogTime := &m.Nonce
+	if m.Type == MessageAppend || m.Type == MessageHeartbeat {
+		nonceOrLogTime = &m.LeaderLogTime
+	}
 	return [...]*uint64{
 		&m.Term, &m.Index, &m.LogTerm, &m.Commit, matchOrCommitBoundIndex, &m.Epoch, &m.Round,
-		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.VerificationIndex, &m.Nonce,
+		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.VerificationIndex, nonceOrLogTime,
 	}
 }
 

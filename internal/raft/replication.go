@@ -184,7 +184,7 @@ func (n *Node) isLongQueue(unacknowledgedBytes int64) bool {
 func (n *Node) buildHeartbeat(peer *progress) Message {
 	m := Message{
 		Type: MessageHeartbeat, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex,
-		Round: n.leader.round, SendTime: n.now.Boot, NeedsThrottling: n.leader.isThrottling,
+		Round: n.leader.round, SendTime: n.now.Boot, LeaderLogTime: uint64(n.EstimateLogTime()), NeedsThrottling: n.leader.isThrottling,
 		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
 		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
 	}

@@ -103,6 +103,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.sendMessages()
 	c.dispatchTasks()
 	c.publishStatus()
+	c.estimatedLogTime.Store(int64(c.node.EstimateLogTime()))
 	c.collectConfirmedReads()
 }
 

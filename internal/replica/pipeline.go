@@ -50,7 +50,9 @@ type pipeline struct {
 	appliedIndex atomic.Uint64
 	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
 	expiryDeadline atomic.Int64
-	appliedVersion atomic.Uint32
+	// estimatedLogTime is the latest result of raft.Node.EstimateLogTime.
+	estimatedLogTime atomic.Int64
+	appliedVersion   atomic.Uint32
 	// startTime is that of the first consensus step.
 	startTime atomic.Int64
 	// barrierTime is the request time of the latest successful periodic read barrier.

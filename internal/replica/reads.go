@@ -52,6 +52,11 @@ func (r *Replica) RequestRead(waiter ReadWaiter) error {
 	return err
 }
 
+// GetEstimatedLogTime returns, after a read barrier, at least the log time that the leader had reached at the barrier's request.
+func (r *Replica) GetEstimatedLogTime() time.Duration {
+	return time.Duration(r.estimatedLogTime.Load())
+}
+
 type readChannel chan error
 
 func (c readChannel) CompleteRead(err error) { c <- err }

@@ -11,9 +11,8 @@ import (
 	"quorate/test/cluster"
 )
 
-// LeaseTimeToLive counts from the applied log time, which lags while the disk is slow.
-func TestKnownIssueRemainingTTLIsOverstatedOnSlowDisk(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The applied log time trails that of the leader while the disk is slow.
+func TestRemainingTTLIsNotOverstatedOnSlowDisk(t *testing.T) {
 	t.Parallel()
 	strace, err := exec.LookPath("strace")
 	if err != nil {

@@ -85,7 +85,7 @@ func (r *pendingRead) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	if err != nil {
 		r.finishRead(flushQueue, nil, err)
 	} else if r.kind > readTxn || !r.tryInlineRead(flushQueue) {
-		r.options.ValueReference = nil
+		r.options.ValueReference, r.options.MinLogTime = nil, r.backend.replica.GetEstimatedLogTime()
 		r.backend.pendingReads.releaseReservation(r.reservation)
 		r.backend.newLargeRead(r.call, r.call.IsAbandoned).startEvaluation(flushQueue, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
 	}

@@ -43,7 +43,7 @@ func (q *Query) beginLeaseRead(options *QueryOptions, copyLeases func(*lease.Tab
 	e := &q.executor
 	e.machine.readLeaseTable(func() {
 		if view, err = e.openView(0); !e.isSecondPass() {
-			q.leases = leaseReading{logTime: e.machine.GetLogTime()}
+			q.leases = leaseReading{logTime: max(e.machine.GetLogTime(), options.MinLogTime)}
 			copyLeases(e.machine.leases)
 		}
 	})

@@ -3,6 +3,7 @@ package fsm
 import (
 	"cmp"
 	"hash/crc32"
+	"time"
 	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -30,6 +31,8 @@ type QueryOptions struct {
 	Header   wire.Header
 	Identity auth.Identity
 	Budget   Budget
+	// MinLogTime replaces a lower applied log time in the remaining TTL of a lease. It expires no lease.
+	MinLogTime time.Duration
 	// ValueReference, if set, lets ReadRange omit the large value of a single key from its response.
 	ValueReference *ValueReference
 
