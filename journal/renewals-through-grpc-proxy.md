@@ -76,10 +76,16 @@ Behind two grpc-proxies, another tester lost 8 of 100 such locks at a round trip
 A scheduling delay has the same effect, and failed `TestShortSessionsLastBehindGRPCProxy` in 1 of 24 runs on saturated cores.
 That test now measures the delay with etcd's client, and discards a run with a loss only if the delay exceeded 140 ms. It passes only after a run without a loss.
 
-## Open: the remaining TTL on a slow disk
+## The remaining TTL on a slow disk
 
-`LeaseTimeToLive` counts from the applied log time. With each fsync delayed by 0.3 s, a lease expired 0.27 s before the end of its reported TTL in 5 of 5 runs (`TestKnownIssueRemainingTTLIsOverstatedOnSlowDisk`).
+`LeaseTimeToLive` counted from the applied log time. With each fsync delayed by 0.3 s, a lease expired 0.27 s before the end of its reported TTL in 5 of 5 runs.
 By calculation, the limit is half an election timeout plus one step of log time, 0.75 s by default. The packages use that value only behind grpc-proxy.
 Their margin of 30% covers it from a TTL of 3 s, and the SIGKILL of `lock` at 90% from 8 s.
 
-No fix was tried. Subtracting the limit would end every session of 2 s there, and an exact value needs the leader's log time in the read barrier's messages.
+**Fix.** It counts from the log time that the leader would give an entry now. Appends and heartbeats carry that, in a position that earlier releases ignore.
+The value never goes below 0, and only an applied expiry gives -1. Subtracting the limit instead would end every session of 2 s behind grpc-proxy.
+Under a leader of an earlier release, a follower counts from its last entry, so entries that it has yet to receive can still be missing.
+
+**Cost.** Up to 8 bytes per append. On healthy disks the value falls up to 100 ms earlier. Sessions of 2 to 10 s lasted behind grpc-proxy in 12 of 12 runs.
+
+**Tests.** `TestRemainingTTLIsNotOverstatedOnSlowDisk` failed before. `TestReadBarrierCarriesLogTimeOfUncommittedEntries` covers followers, and fails without the new field.
