@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"quorate/client"
 	"quorate/internal/testutil"
@@ -59,6 +60,67 @@ func TestWatchesBehindGRPCProxyEndAfterLossOfAccess(t *testing.T) {
 			// The cache can get the first write by its listing.
 			updateCache()
 			updateCache()
+		})
+	}
+}
+
+func TestWatchBehindNamespacedGRPCProxyEndsAfterLossOfAccess(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	enableAuth(t, c.NewClient())
+	endpoint := startGRPCProxy(t, c.GetEndpoints()[0], "--namespace", "jobs/")
+	watch := logInUser(t, c, "worker", endpoint).Watch(ctx, "a", clientv3.WithCreatedNotify())
+	testutil.RequireNoError(t, new(<-watch).Err())
+	testutil.RequireResult(c.RunQuorate("revoke", "tokens", "--user", "root:root"))(t)
+	requireErrorIs(t, new(<-watch).Err(), rpctypes.ErrCompacted)
+}
+
+// grpc-proxy retains an ended upstream watch until all its clients have canceled it, and can merge other watches of the range into it.
+func TestWatchBehindGRPCProxyDoesNotJoinEndedWatch(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"compaction", "refusal"} {
+		t.Run(cause, func(t *testing.T) {
+			c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+			enableAuth(t, c.NewClient())
+			root := logInUser(t, c, "root")
+			connection := testutil.RequireResult(grpc.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]), grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+			defer connection.Close()
+			putKey := func() int64 { return testutil.RequireResult(root.Put(ctx, "jobs/a", ""))(t).Header.Revision }
+			createWatch := func(user string, startRevision int64) etcdserverpb.Watch_WatchClient {
+				token := testutil.RequireResult(root.Authenticate(ctx, user, user))(t).Token
+				stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)))(t)
+				creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: startRevision}
+				testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
+				if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
+					t.Fatalf("the first response is %v, expected a creation", response)
+				}
+				return stream
+			}
+			requireCompaction := func(stream etcdserverpb.Watch_WatchClient) (headerRevision int64) {
+				response := testutil.RequireResult(stream.Recv())(t)
+				if response.CompactRevision <= 0 {
+					t.Fatalf("the response is %v, expected a compact_revision", response)
+				}
+				return response.Header.Revision
+			}
+			var endedWatch etcdserverpb.Watch_WatchClient
+			if revision := putKey(); cause == "compaction" {
+				testutil.RequireResult(root.Compact(ctx, revision))(t)
+				endedWatch = createWatch("root", revision-1)
+			} else {
+				endedWatch = createWatch("worker", revision+1)
+				testutil.RequireResult(root.UserChangePassword(ctx, "worker", "changed"))(t)
+			}
+			headerRevision := requireCompaction(endedWatch)
+			// grpc-proxy closes the upstream stream with the revoked token asynchronously.
+			cluster.WaitUntil(t, "a new watch delivers its event", func() error {
+				if response := testutil.RequireResult(createWatch("root", putKey()).Recv())(t); len(response.Events) == 0 {
+					return fmt.Errorf("the response is %v", response)
+				}
+				return nil
+			})
+			resumedWatch := logInUser(t, c, "root", connection.Target()).Watch(ctx, "jobs/b", clientv3.WithRev(headerRevision+1))
+			requireErrorIs(t, new(<-resumedWatch).Err(), rpctypes.ErrCompacted)
 		})
 	}
 }

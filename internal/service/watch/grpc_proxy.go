@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -12,13 +13,18 @@ import (
 )
 
 const (
-	// grpcProxyLeaderKey is watched by etcd's grpc-proxy for its lifetime. It repeats a refused creation 10 times a second.
+	// grpcProxyLeaderKey is watched by etcd's grpc-proxy for its lifetime, with its --namespace as a prefix. It repeats a refused creation 10 times a second.
 	grpcProxyLeaderKey = "__lostleader"
 	// identificationDelay lets that creation arrive on a new connection, where it races with the resumed watches.
 	identificationDelay = time.Second
 	// maxGRPCProxyConnectionCount bounds connectionSet, which is not notified of closed connections.
 	maxGRPCProxyConnectionCount = 1 << 16
+	// endedWatchRevision is the header revision of a compaction response to grpc-proxy. Until all clients have canceled an ended
+	// watch, grpc-proxy merges each watch of that range into it whose next revision exceeds the last header. Those would get no further response.
+	endedWatchRevision = math.MaxInt64 - 1
 )
+
+const errResumedEndedWatch = RefusalError("quorate: start_revision is derived from the header of a compaction response")
 
 // connectionSet holds IDs of connections, and is safe for concurrent use. It is cleared when it is full.
 type connectionSet struct {
@@ -53,6 +59,11 @@ func (s *stream) hasGRPCProxyConnection() bool {
 	return s.shard.hub.grpcProxyConnections.containsConnection(s.transport.GetConnectionID())
 }
 
+// isGRPCProxy reports whether the stream carries the watches of grpc-proxy's clients.
+func (s *stream) isGRPCProxy() bool {
+	return s.hadGRPCProxyOptions && s.hasGRPCProxyConnection()
+}
+
 // delayFirstRefusal postpones the answer to the prepared request r by identificationDelay if its form depends on hasGRPCProxyConnection.
 func (s *stream) delayFirstRefusal(r *request) {
 	if s.hasDelayedRefusal || !s.hasGRPCProxyOptions(r) || s.hasGRPCProxyConnection() {
@@ -77,5 +88,14 @@ func (s *stream) refuseAsCompacted(r *request, revision int64, refusal error) {
 	}
 	watchID := s.allocateWatchID()
 	s.sendControl(revision, wire.WatchResponse{WatchID: watchID, IsCreated: true})
-	s.sendControl(0, wire.WatchResponse{WatchID: watchID, IsCanceled: true, CompactRevision: revision + 1, CancelReason: refusal.Error()})
+	s.sendCompaction(watchID, revision+1, refusal.Error())
+}
+
+// sendCompaction ends watchID as compacted. The header revision is 0, as in etcd, unless the client is grpc-proxy.
+func (s *stream) sendCompaction(watchID, compactRevision int64, reason string) {
+	var revision int64
+	if s.isGRPCProxy() {
+		revision = endedWatchRevision
+	}
+	s.sendControl(revision, wire.WatchResponse{WatchID: watchID, IsCanceled: true, CompactRevision: compactRevision, CancelReason: reason})
 }

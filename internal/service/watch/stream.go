@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -70,6 +71,8 @@ type stream struct {
 	wasAuthorized   bool
 	// hasDelayedRefusal is set by delayFirstRefusal.
 	hasDelayedRefusal bool
+	// hadGRPCProxyOptions is the result of hasGRPCProxyOptions for the last answered create request.
+	hadGRPCProxyOptions bool
 	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
 	isVersion1Proxy bool
 }
@@ -386,11 +389,15 @@ func (r *request) checkAccess() error {
 }
 
 func (s *stream) answerCreate(r *request) {
-	if r.selector.Key == grpcProxyLeaderKey {
+	if strings.HasSuffix(r.selector.Key, grpcProxyLeaderKey) {
 		s.shard.hub.grpcProxyConnections.addConnection(s.transport.GetConnectionID())
 	}
+	s.hadGRPCProxyOptions = s.hasGRPCProxyOptions(r)
 	s.replaceLateGrant(nil)
 	err := r.checkAccess()
+	if err == nil && r.startRevision >= endedWatchRevision && s.isGRPCProxy() {
+		err = errResumedEndedWatch
+	}
 	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
 		err = errDuplicateWatchID
 	}
@@ -410,7 +417,7 @@ func (s *stream) answerCreate(r *request) {
 	case s.wasAuthorized && isCredentialRefusal(err):
 		// A stream's metadata cannot change, so the client must open another one with a new token.
 		s.finishStream(ErrPermissionsChanged)
-	case s.hasGRPCProxyOptions(r) && s.hasGRPCProxyConnection():
+	case s.isGRPCProxy():
 		s.refuseAsCompacted(r, revision, err)
 	default:
 		s.sendControl(revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})

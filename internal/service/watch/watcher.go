@@ -157,6 +157,6 @@ func (w *watcher) removeWatcher() {
 // cutOffWatcher ends w in the only form that etcd's Go client reports to the application. It requires
 // that the stream has no transfer, and ignores flow control: there is at most one such response per watcher.
 func (w *watcher) cutOffWatcher(compactRevision int64, reason string) {
-	w.stream.sendControl(0, wire.WatchResponse{WatchID: w.id, IsCanceled: true, CompactRevision: compactRevision, CancelReason: reason})
+	w.stream.sendCompaction(w.id, compactRevision, reason)
 	w.removeWatcher()
 }
