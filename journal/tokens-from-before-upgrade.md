@@ -23,6 +23,10 @@ Version 3 must apply as released, so there such a token and its watches survived
 **Fix.** Before a revocation, a replica proposes the entry of `revoke tokens`, which `0f4185e` applies too. In that order, no crash leaves a revocation without it.
 A signing key that was generated from version 3 on has 33 bytes instead of 32, and is not replaced again.
 
+The rotation ends the caller's token too, so the revocation's entry has no credential version, and a password change between the two entries does not stop it.
+The caller gains nothing by that. Its token was valid when the rotation applied, at which index the revocation itself would have succeeded. The fingerprint was fixed before,
+the identity serves only that entry, and apply still requires an existing user with the root role. The only visible effect is that this call, begun before the password change, can commit after it.
+
 **Option that lost.** A check in each request would have to refuse unmarked tokens, which the replicas of `0f4185e` in a mixed cluster keep issuing and accepting.
 
 **Cost.** Once, all clients log in again, and their waiting `Lock` calls fail. `finalize` then ends their tokens a second time.

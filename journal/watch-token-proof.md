@@ -38,6 +38,9 @@ The same check now covers the refusal of the proxy's own resubscription.
 
 **Cost.** After such a pause, the proxy's other watches wait for that request, at most about 5 s, and a revoked watch ends as much later, without an event.
 
+If the proxy resumes while all replicas restart, that request can fail, and the refusal then ends the stream with `Unavailable`: 2 to 4 of 8 streams ended so.
+The [manual](../docs/watches.md#how-a-watch-ends) lists that error for a stopped replica or a missing quorum, and clients resume after it.
+
 **Tests.** `TestPausedLendingProxyKeepsWatchWhenRackReconnects`, `TestPausedLendingProxyLosesWatchWithItsAccess`.
 
 ## A stream without a watch

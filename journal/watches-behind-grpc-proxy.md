@@ -16,7 +16,7 @@ That watch can arrive second on a new connection, so a stream's first such refus
 **Failed attempt.** Recognizing etcd's Go client by `client-api-version`: grpc-proxy replaces the interceptor that adds it.
 
 **Cost.** Another client with the same options (`prev_kv` and `progress_notify`, without that metadata) gets its first refusal 1 s late.
-A lasting refusal repeats the compaction, so the locks of both packages now handle at most two a second for each watch.
+A lasting refusal repeats the compaction, so the locks of both packages now handle at most two a second for each watch. The exception is the stream that all held locks of a Python client share: it reopens after 0.1 s, because a longer delay would also postpone the detection of a broken lock.
 
 **Tests.** `TestWatchesBehindGRPCProxyEndAfterLossOfAccess`, `TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy`.
 
@@ -32,12 +32,27 @@ A lasting refusal repeats the compaction, so the locks of both packages now hand
 
 **Test.** `test_waiter_keeps_its_watches_behind_grpc_proxy`.
 
+## Namespaces, and watches that joined an ended one
+
+Another such tester found two further causes of silence, both also in `0f4185e`.
+
+**Namespace.** `--namespace` also prefixes `__lostleader`, so no server recognized the connection. The comparison now accepts any prefix. Test: `TestWatchBehindNamespacedGRPCProxyEndsAfterLossOfAccess`.
+
+**Ended watches.** Clients that canceled, listed and watched again stayed silent: 10 to 25 of 500 after `revoke tokens`, and all after a lasting refusal had ended.
+grpc-proxy retains an ended watch until its last client cancels, and merges into it every watch of that range that starts after the last header revision. A compaction response had revision 0, as in etcd.
+
+**Fix.** Every compaction response to grpc-proxy has the header revision 2^63 - 2. In four of the tester's cases, with 3 to 500 clients, all of them recovered. Test: `TestWatchBehindGRPCProxyDoesNotJoinEndedWatch`.
+The current revision would not suffice: later watches start after it too.
+
+**Cost.** grpc-proxy relays that header. Like 0, it is no revision to resume after. A watch that does so through grpc-proxy is refused as compacted, unless it joins the ended one.
+By its source, grpc-proxy can instead merge the ended watch into a live one, so a client that never cancels it can get further responses with its ID.
+
 ## What remains
 
-grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownIssueGRPCProxyDropsRefusalOfEtcd`). By its source, there are two further cases:
+grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownIssueGRPCProxyDropsRefusalOfEtcd`). After their compaction responses, a new watch still joins the ended one, so a package cannot recover by restarting a silent watch.
 
-- With several endpoints and without auth, only one server sees the watch of `__lostleader`, so another's refusal at its limit of watches is dropped.
-- After any compaction, a new watch joins the ended one of the same range while some client has not canceled that. A package therefore cannot recover by restarting a silent watch.
+With several endpoints, only one server sees the watch of `__lostleader` unless auth refuses it. The others answer as etcd does, after a compaction and at a limit of watches (`TestKnownIssueGRPCProxyIsUnrecognizedAtSecondEndpoint`).
+The options of a request alone do not identify grpc-proxy: clients in other languages can send the same.
 
 grpc-proxy also drops progress requests. A tester (a model) that wrote none of the code saw an idle cache report itself current in only a third of its samples (`TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy`).
 Comparing the prefix in each sample could prove that it is unchanged, at the cost of a scan every second. That was not tried.

@@ -204,3 +204,30 @@ func TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy(t *testing.T) {
 		t.Fatalf("the status is %+v, expected a current cache", status)
 	}
 }
+
+func TestKnownIssueGRPCProxyIsUnrecognizedAtSecondEndpoint(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	store := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]+","+c.StartProxy().ClientAddress))
+	testutil.RequireResult(store.Compact(ctx, testutil.RequireResult(store.Put(ctx, "other", ""))(t).Header.Revision))(t)
+	for index := range 100 {
+		key, revision := fmt.Sprint(index), int64(0)
+		// grpc-proxy selects the endpoint of each call by round robin, so the number of writes varies that of the watch.
+		for range 1 + index%3 {
+			revision = testutil.RequireResult(store.Put(ctx, key, ""))(t).Header.Revision
+		}
+		stream := testutil.RequireResult(etcdserverpb.NewWatchClient(store.ActiveConnection()).Watch(ctx))(t)
+		creation := &etcdserverpb.WatchCreateRequest{Key: []byte(key), StartRevision: 1}
+		testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
+		for isCanceled := false; !isCanceled; {
+			isCanceled = testutil.RequireResult(stream.Recv())(t).Canceled
+		}
+		watchContext, cancel := context.WithTimeout(ctx, 3*time.Second)
+		response := <-store.Watch(watchContext, key, clientv3.WithRev(revision))
+		cancel()
+		if len(response.Events) == 0 && response.CompactRevision == 0 {
+			t.Fatalf("the watch of key %q has neither delivered its event nor ended after 3 s", key)
+		}
+	}
+}
