@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -251,4 +252,25 @@ func TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {
 	m.createContender(3, 0xa1)
 	m.WithdrawWaiters(0xa1)
 	m.requireContenders("n/1")
+}
+
+// adoptContender commits before the cost check, so the estimate alone must cover the failure branch.
+func TestContenderAdoptionSucceedsWithExhaustedOverrunBudget(t *testing.T) {
+	for readCount := 1; readCount <= 2; readCount++ {
+		for _, ignoresValue := range []bool{false, true} {
+			m := newVersion3Machine(t)
+			m.RaiseVersion(Version4)
+			m.createContender(1, 0xa1)
+			expectedRevision, txn := m.store.GetRevision()+1, buildStockAcquisition()
+			txn.Success[0].GetRequestPut().IgnoreValue = ignoresValue
+			txn.Success[0].GetRequestPut().Value = nil
+			txn.Failure = slices.Repeat(txn.Failure, readCount)
+			m.costBuckets.overrun = time.Duration(maxOverrunCost) * overrunRefillTime
+			var result Result
+			if m.Apply(m.prepareCommand(txn), &result); result.Err != nil || m.store.GetRevision() != expectedRevision {
+				t.Errorf("readCount %d, ignoresValue %t: error is %v at revision %d, expected none at %d",
+					readCount, ignoresValue, result.Err, m.store.GetRevision(), expectedRevision)
+			}
+		}
+	}
 }
