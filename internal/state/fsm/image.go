@@ -141,12 +141,12 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
-	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas); err != nil {
+	logTime := time.Duration(binary.LittleEndian.Uint64(metadata[1:]))
+	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas, logTime); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	m.version.Store(uint32(version))
-	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	if version < Version4 {
 		return m.indexRestoredMoves()
 	}
@@ -154,7 +154,8 @@ func (m *Machine) Restore(image kv.Image) error {
 }
 
 // restoreStore replaces the store and the leases together, because leases refer to the store's key IDs.
-func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota.Table) error {
+// A lease query subtracts logTime from their deadlines, so it changes in the same critical section.
+func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota.Table, logTime time.Duration) error {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	keysByLease := map[int64][]restoredKey{}
@@ -172,6 +173,7 @@ func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota
 	m.executor.transaction = nil
 	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0
 	m.leaseCount.Store(int64(leases.GetCount()))
+	m.logTime.Store(int64(logTime))
 	m.quotas = quotas
 	m.leaseCosts.Clear()
 	for leaseID, keys := range keysByLease {

@@ -2,10 +2,14 @@ package fsm
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"quorate/internal/kv"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
@@ -52,5 +56,35 @@ func TestLeaseQueriesOmitKeysThatAreReclaimedMeanwhile(t *testing.T) {
 		if createdCount == 0 || len(keys) != 1 || string(keys[0]) != "kept" {
 			t.Errorf("%s: keys are %q after %d concurrent puts, expected only \"kept\"", name, keys, createdCount)
 		}
+	}
+}
+
+func TestRestoreReplacesLeasesAndLogTimeAtomically(t *testing.T) {
+	const leaseID, ttlSeconds, restoreCount = 7, 100, 1000
+	source := newTestMachine(t)
+	source.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: ttlSeconds})
+	m := source.restoreCopy()
+	var images []kv.Image
+	for range restoreCount {
+		source.setLogTime(source.GetLogTime() + time.Minute)
+		source.applyRequest(&pb.LeaseKeepAliveRequest{ID: leaseID})
+		images = append(images, source.Capture().BuildImage())
+	}
+	var isFinished atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isFinished.Store(true)
+	readers.Go(func() {
+		for !isFinished.Load() {
+			const remainingField = 3
+			response, err := m.NewQuery().ReadTimeToLive(&QueryOptions{Budget: UnlimitedBudget}, leaseID, false)
+			if remainingSeconds, _ := wire.DecodeInt(response, remainingField); err == nil && remainingSeconds > ttlSeconds {
+				t.Errorf("the remaining TTL is %d s, expected at most %d s", remainingSeconds, ttlSeconds)
+				return
+			}
+		}
+	})
+	for _, image := range images {
+		testutil.RequireNoError(t, m.Restore(image))
 	}
 }
