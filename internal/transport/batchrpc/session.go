@@ -21,6 +21,8 @@ const (
 	maxResendDelay = 64 * time.Millisecond
 	// registrationInterval separates the attempts to register with a cluster that grants no session.
 	registrationInterval = 5 * time.Second
+	// maxIdleTime is session.IdleTimeout minus a margin for the delay of a write and for clock drift.
+	maxIdleTime = 10*time.Minute - 15*time.Second
 	// MaxUnnumberedDelay is the age at which a replica drops an unnumbered write instead of proposing
 	// it. A replica that is cut off does not learn that the sender has moved.
 	MaxUnnumberedDelay = 500 * time.Millisecond
@@ -58,6 +60,8 @@ type Session struct {
 	record *WriteRecord
 	// id is 0 without a registration.
 	id, secret, nextSequence uint64
+	// lastWriteTime is that of the latest StartWrite.
+	lastWriteTime time.Duration
 	// clusterID is that of the latest registration, or 0 if that got no session. Only that cluster executes a numbered write.
 	clusterID uint64
 	// firstID is the FirstSessionID of further registrations. If lacksRuns, the cluster has just rejected that field.
@@ -154,10 +158,20 @@ func (s *Session) StartWrite(flushQueue *rpc.FlushQueue, request Request, handle
 	write.request.Caller = &write.caller
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.endIdleRegistrationLocked(flushQueue.GetPollTime())
 	write.ordinal = s.startedCount.Add(1) - 1
 	s.writes.pushItem(write)
 	handler.NotifyAbandoned(write)
 	s.sendWritesLocked(flushQueue)
+}
+
+// endIdleRegistrationLocked precedes each write, and abandons a session that may have expired, because a write that is sent
+// twice in an expired session has an unknown outcome. An unsettled write keeps the session, which orders the later writes after it.
+func (s *Session) endIdleRegistrationLocked(now time.Duration) {
+	if now-s.lastWriteTime >= maxIdleTime && s.id != 0 && len(s.writes.getItems()) == 0 {
+		s.id, s.secret = 0, s.environment.GenerateSecret()
+	}
+	s.lastWriteTime = now
 }
 
 // Cancel makes all further copies no-ops. It takes no lock.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	sessionstate "quorate/internal/state/session"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
@@ -24,7 +25,7 @@ func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, sent Exchange) { last = sent }, GenerateSecret: func() uint64 { return 1 }})
 	refused, valid := &Caller{ClientID: 1}, &Caller{ClientID: 2, Token: "valid"}
 	for _, caller := range []*Caller{refused, refused, refused, valid} {
-		session.StartWrite(nil, Request{Kind: KindPut, Caller: caller}, &ignoringHandler{})
+		session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: caller}, &ignoringHandler{})
 	}
 	last.HandleResponse(nil, new(NewErrorResponse(rpctypes.ErrGRPCUserEmpty)))
 	if request := last.GetRequest(); request.Kind != KindRegister || *request.Caller != *valid {
@@ -36,7 +37,7 @@ func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 	var sent []Exchange
 	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
 	session.isUnnumbered = true
-	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
 	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
 		t.Fatalf("%d requests were sent, expected the put twice", len(sent))
 	}
@@ -52,9 +53,9 @@ func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
 	})
 	session.isUnnumbered = true
 	var first ignoringHandler
-	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &first)
+	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: &Caller{}}, &first)
 	first.canceler.Cancel()
-	session.StartWrite(nil, Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
+	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
 	if sent[0].HandleResponse(simulation.NewFlushQueue(), &Response{Form: FormRetry}); len(sent) != 1 {
 		t.Fatalf("%d requests were sent while the canceled put could take effect, expected 1", len(sent))
 	}
@@ -67,7 +68,7 @@ func TestLateReplyDoesNotEndNextSessionWithSameID(t *testing.T) {
 	var sent []Exchange
 	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return uint64(len(sent) + 1) }})
 	for range 2 {
-		session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+		session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
 	}
 	registered, ended := &Response{Form: FormMessage, Body: []byte{1}}, &Response{Form: FormUnknownSession}
 	sent[0].HandleResponse(nil, registered)
@@ -99,5 +100,32 @@ func TestReadWaitsForLostUnnumberedWrite(t *testing.T) {
 	expireCopy(flushQueue)
 	if flushQueue.Flush(); !read.hasRun || session.DeferRead(read) {
 		t.Fatal("reads still wait after the lifetime of the lost put")
+	}
+}
+
+func TestWriteAfterIdleTimeoutRegistersAgain(t *testing.T) {
+	for _, testCase := range []struct {
+		writeInterval time.Duration
+		isAnswered    bool
+		expectedKind  Kind
+	}{{sessionstate.IdleTimeout, true, KindRegister}, {sessionstate.IdleTimeout - time.Minute, true, KindPut}, {sessionstate.IdleTimeout, false, KindPut}} {
+		var sent []Exchange
+		now := time.Hour
+		simulation := reactor.Simulation{ReadClock: func() time.Duration { return now }}
+		flushQueue := simulation.NewFlushQueue()
+		s := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return uint64(len(sent) + 1) }})
+		s.StartWrite(flushQueue, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+		if sent[0].HandleResponse(flushQueue, &Response{Form: FormMessage, Body: []byte{1}}); testCase.isAnswered {
+			sent[1].HandleResponse(flushQueue, &Response{Form: FormMessage})
+		}
+		now += testCase.writeInterval
+		s.StartWrite(flushQueue, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+		if kind := sent[2].GetRequest().Kind; kind != testCase.expectedKind {
+			t.Errorf("%+v: the second write sent a request of kind %d", testCase, kind)
+		}
+		// With the former secret, the cluster would return a session whose sequence 0 is already used.
+		if next, isRegistration := sent[2].(*registration); isRegistration && next.Secret == sent[1].GetRequest().Number.Secret {
+			t.Errorf("%+v: the registration repeats secret %d", testCase, next.Secret)
+		}
 	}
 }
