@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
+| [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
 | [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
 | [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
 | [import-lagging-member](import-lagging-member.md) | `import` lacked a lease if a member of etcd was cut off |
@@ -241,6 +242,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
 | [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
+| [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
 | [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
 | [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
