@@ -74,7 +74,7 @@ More margin than that would shorten the time to stop. Overlapping calls could ap
 Behind two grpc-proxies, another tester lost 8 of 100 such locks at a round trip of 8 ms.
 
 A scheduling delay has the same effect, and failed `TestShortSessionsLastBehindGRPCProxy` in 1 of 24 runs on saturated cores.
-That test now measures the delay with etcd's client, and discards a run with a loss only if the delay exceeded 140 ms. It passes only after a run without a loss.
+A version that repeated such runs was undone, because a tester (a model) that wrote none of the code showed that it passed with losses in five of six runs.
 
 ## The remaining TTL on a slow disk
 

@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -135,44 +134,9 @@ func TestSessionDetectsGRPCProxyAfterFailoverFromQuorate(t *testing.T) {
 	requireErrorIs(t, session.Context().Err(), context.Canceled)
 }
 
-// It is not parallel, because a TTL of 2 s tolerates a delay of only 0.3 s in two consecutive calls behind grpc-proxy.
-// A longer delay is the case of TestKnownIssueShortSessionEndsBehindDistantGRPCProxy, so it invalidates a run with a loss.
+// It is not parallel, because a TTL of 2 s tolerates a delay of only 0.3 s behind grpc-proxy.
 func TestShortSessionsLastBehindGRPCProxy(t *testing.T) {
-	const maxRunCount, toleratedDelay = 6, 140 * time.Millisecond
 	endpoints := []string{startGRPCProxy(t, cluster.StartEtcd(t))}
-	observer := testutil.RequireResult(clientv3.New(clientv3.Config{Endpoints: endpoints}))(t)
-	defer observer.Close()
-	leaseID := clientv3.LeaseID(grantLease(t, observer))
-	for range maxRunCount {
-		ctx, stopMeasurement := context.WithCancel(t.Context())
-		maxDelays := make(chan time.Duration, 1)
-		go func() { maxDelays <- measureMaxDelay(ctx, observer, leaseID) }()
-		err := runShortSessions(t, endpoints)
-		stopMeasurement()
-		if err == nil {
-			return
-		}
-		maxDelay := <-maxDelays
-		if t.Logf("with a delay of up to %v: %v", maxDelay, err); maxDelay <= toleratedDelay {
-			t.FailNow()
-		}
-	}
-	t.Fatalf("a session has ended in each of %d runs", maxRunCount)
-}
-
-// measureMaxDelay returns the longest interval between two responses to LeaseTimeToLive until ctx ends.
-func measureMaxDelay(ctx context.Context, observer *clientv3.Client, leaseID clientv3.LeaseID) (maxDelay time.Duration) {
-	for ctx.Err() == nil {
-		startTime := time.Now()
-		time.Sleep(10 * time.Millisecond)
-		_, _ = observer.TimeToLive(ctx, leaseID)
-		maxDelay = max(maxDelay, time.Since(startTime))
-	}
-	return maxDelay
-}
-
-// runShortSessions returns an error for each session that ends within five times the shortest TTL.
-func runShortSessions(t *testing.T, endpoints []string) (err error) {
 	var sessions []*client.Session
 	for _, ttlSeconds := range []int{2, 3, 5, 9, 10} {
 		store := openLibrary(t, client.Config{Endpoints: endpoints, TTL: time.Duration(ttlSeconds) * time.Second})
@@ -181,10 +145,9 @@ func runShortSessions(t *testing.T, endpoints []string) (err error) {
 	time.Sleep(5 * sessions[0].GetTTL())
 	for _, session := range sessions {
 		if session.Context().Err() != nil {
-			err = errors.Join(err, fmt.Errorf("the session with TTL %v has ended: %w", session.GetTTL(), context.Cause(session.Context())))
+			t.Errorf("the session with TTL %v has ended: %v", session.GetTTL(), context.Cause(session.Context()))
 		}
 	}
-	return err
 }
 
 // The response to a repeated renewal could not be matched with its send time.
