@@ -135,7 +135,8 @@ func (r *largeRead) startEvaluation(flushQueue *rpc.FlushQueue, call rpc.Call, r
 func (r *largeRead) sendResponse(flushQueue *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
 	output, maxBytes := r.backend.options.OutputBudget, responsePartBytes
 	if output.GetReservedBytes() < output.GetLimitBytes()/8 {
-		maxBytes = maxBufferedResponseBytes
+		// The JSON gateway reserves the whole message, and a client may hold at most half of the budget.
+		maxBytes = max(maxBytes, min(maxBufferedResponseBytes, output.GetLimitBytes()/4))
 	}
 	response, err := evaluate(query, r.buildBudget(maxBytes))
 	if err == nil {
