@@ -169,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
 | [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
 | [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
+| [mid-size-json-response](mid-size-json-response.md) | A small replica dropped JSON responses of 4 to 8 MiB |
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
 | [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
 | [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |

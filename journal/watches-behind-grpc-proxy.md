@@ -55,4 +55,5 @@ With several endpoints, only one server sees the watch of `__lostleader` unless 
 The options of a request alone do not identify grpc-proxy: clients in other languages can send the same.
 
 grpc-proxy also drops progress requests. A tester (a model) that wrote none of the code saw an idle cache report itself current in only a third of its samples (`TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy`).
-Comparing the prefix in each sample could prove that it is unchanged, at the cost of a scan every second. That was not tried.
+A sample could instead compare the key count and filter by `min_mod_revision`. That was not implemented: every cache with a stalled watch would scan its prefix each second (7 ms for 100,000 keys, against 2 ms for the present sample, both over JSON).
+It also misses a key that was created and deleted, which a lagging cache would later show while it counts as current.
