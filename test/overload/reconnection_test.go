@@ -36,8 +36,7 @@ func TestBrokenLockEndsAfterReconnectionToProxyWithWriteBacklog(t *testing.T) {
 }
 
 // The write starts within the 100 ms for which a holder defers the watches of its keys.
-func TestKnownIssueBrokenLockLastsWhileItsWatchWaitsBehindWrites(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestBrokenLockEndsIfWriteBacklogPrecedesItsWatch(t *testing.T) {
 	t.Parallel()
 	f := startWriteBacklogFixture(t)
 	lock := testutil.RequireResult(f.newClient(t, f.nextProxy.ClientAddress).Lock(t.Context(), "job"))(t)
