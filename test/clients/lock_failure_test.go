@@ -184,6 +184,73 @@ func TestShutdownFailsNoLockCallWithinItsFirstSecond(t *testing.T) {
 	}
 }
 
+func TestKnownIssueProxyShutdownFailsLockCallWithinItsFirstSecond(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, proxy := c.NewClient(), c.StartProxy()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	startTime := time.Now()
+	waiter := startWaiter(t, t.Context(), proxy.NewClient(), "job", grantLease(t, client))
+	proxy.SendSignal(syscall.SIGTERM)
+	if err := (<-waiter).err; time.Since(startTime) < time.Second {
+		t.Fatalf("Lock returned %v after %v, expected no error within 1 s", err, time.Since(startTime))
+	}
+}
+
+// A transferring leader accepts no proposal, and followers that stop with it exit meanwhile.
+func TestLeaderDeletesKeysOfOldCallsBeforeHandover(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client, proxy := c.NewClient(), c.StartProxy()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	// The key of a repeated call is deleted after 800 ms, which is much longer than a handover.
+	leaseID := grantLease(t, client)
+	startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
+	proxy.Kill()
+	leader := c.WaitForLeader()
+	follower := c.ListReplicasExcept(leader)[0]
+	client = follower.NewClient()
+	startWaiter(t, t.Context(), leader.NewClient(), "job", leaseID)
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
+	// Only a call that has lasted for 1 s fails at the start of the shutdown.
+	time.Sleep(time.Second)
+	getTerm := func() uint64 {
+		return testutil.RequireResult(client.Status(t.Context(), follower.ClientAddress))(t).RaftTerm
+	}
+	initialTerm := getTerm()
+	leader.SendSignal(syscall.SIGTERM)
+	cluster.WaitUntil(t, "the key is deleted", func() error {
+		term := getTerm()
+		keyCount := testutil.RequireResult(client.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Count
+		if keyCount == 1 {
+			return nil
+		}
+		if term != initialTerm {
+			t.Fatalf("key count is %d in term %d, expected the deletion in term %d", keyCount, term, initialTerm)
+		}
+		return fmt.Errorf("key count is %d, expected 1", keyCount)
+	})
+}
+
+func TestKnownIssueShutdownOfAllReplicasLeavesKeyOfLockCall(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client := c.WaitForLeader().NewClient()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	waiter := startWaiter(t, t.Context(), client, "job", grantLease(t, client))
+	for _, replica := range c.Replicas {
+		replica.SendSignal(syscall.SIGTERM)
+	}
+	<-waiter
+	for _, replica := range c.Replicas {
+		replica.WaitForExit()
+	}
+	c.StartAll()
+	requireKeyCount(t, t.Context(), c.NewClient(), "job/", 1)
+}
+
 func TestEnablingAuthDeletesKeyOfAnonymousWaiter(t *testing.T) {
 	t.Parallel()
 	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()

@@ -90,17 +90,17 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if !s.admitCall() {
+	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
+	if !s.admitCall(c, drainDeadline) {
 		releaseUnused()
 		return nil, rpctypes.ErrGRPCStopped
 	}
 	defer s.keepTokenAlive(ctx, cancel).Stop()
 
-	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
 	s.assignCreatorID(c)
 	result := make(chan error, 1)
 	go func() {
-		defer s.calls.Done()
+		defer s.finishCall(c)
 		if err := s.contendForLock(slotCtx, c); err != nil {
 			cancel(err)
 		}

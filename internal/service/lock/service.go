@@ -68,6 +68,8 @@ type Service struct {
 	mutex sync.Mutex
 	// trackers has an entry for each name with a waiter in this process.
 	trackers map[layout.Name]*tracker
+	// drainDeadlines has the monotonic time at which each call in calls reaches maxDrainedCallAge.
+	drainDeadlines map[*contender]time.Duration
 }
 
 // Register adds the Lock and Election services to registrar. conn must reach the KV and Watch services and
@@ -80,7 +82,7 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 	s := &Service{
 		conn: limited, kv: etcdserverpb.NewKVClient(limited), watch: etcdserverpb.NewWatchClient(limited),
 		outputBudget: outputBudget, issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
-		getClusterVersion: func() uint32 { return 0 },
+		getClusterVersion: func() uint32 { return 0 }, drainDeadlines: map[*contender]time.Duration{},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	s.drainCtx, s.beginDrain = context.WithCancel(s.shutdownCtx)
@@ -102,7 +104,25 @@ func (s *Service) RefuseUnderOverload(router *rpc.Router) {
 }
 
 // BeginDrain fails each call with Unavailable once it has lasted for maxDrainedCallAge. Shutdown must follow.
-func (s *Service) BeginDrain() { s.beginDrain() }
+// It waits for the withdrawals of the calls that fail at once, which a leadership transfer would delay.
+func (s *Service) BeginDrain() {
+	startTime := clock.ReadMonotonic()
+	s.beginDrain()
+	for s.hasCallDueBy(startTime) && clock.ReadMonotonic()-startTime < sharedKeyDelay+maxWithdrawalWait {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s *Service) hasCallDueBy(monotonicTime time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, deadline := range s.drainDeadlines {
+		if deadline <= monotonicTime {
+			return true
+		}
+	}
+	return false
+}
 
 // Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when
 // their keys are deleted or shutdownTimeout has passed. conn must work until then.
@@ -119,14 +139,22 @@ func (s *Service) Shutdown() {
 }
 
 // admitCall adds a call to s.calls, or returns false after Shutdown.
-func (s *Service) admitCall() bool {
+func (s *Service) admitCall(c *contender, drainDeadline time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.shutdownCtx.Err() != nil {
 		return false
 	}
 	s.calls.Add(1)
+	s.drainDeadlines[c] = drainDeadline
 	return true
+}
+
+func (s *Service) finishCall(c *contender) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.drainDeadlines, c)
+	s.calls.Done()
 }
 
 // Lock blocks until the lease holds the lock. The header's revision is the fencing token.
