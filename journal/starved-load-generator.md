@@ -18,5 +18,21 @@ The relay's token bucket holds one packet, so each delay of the process costs ca
 **No change** was made to the product or the tests. `make test` runs no other package beside them.
 The product's margin is small even so: a TCP relay has cost [up to 3 sessions](link-congestion.md) in other runs, which is a known issue.
 
-**Unexplained.** `TestSmallPutsOvertakeLargePutsOfAnotherWorker` failed once in a run of the whole package on six cores of a busy machine: a small put waited for 11 large ones, against a limit of 8.
+## Small puts behind large ones
+
+**Symptom.** `TestSmallPutsOvertakeLargePutsOfAnotherWorker` failed twice in runs of the whole package on five or six shared cores: a small put waited for 11 large ones, against a limit of 8.
 By itself it passed 80 of 80 runs, 32 of them beside 18 busy loops.
+
+**Cause.** The test counts the responses to large puts that its process handles during a small put. The servers keep committing queued large puts while that process is delayed, and the load generators of the parallel tests ran in it.
+After a pause, one small put counted 20 responses in 21 ms, although a large put takes about 12 ms. The two original failures were not instrumented.
+
+| Condition | Large puts per small put |
+|---|---|
+| Alone; 14 runs | 4 |
+| The replicas, the rack proxy or the host proxy are stopped repeatedly, for 100 or 300 ms; 5 runs | 4 |
+| The test process is stopped for 100 of every 200 ms | 4 |
+| The test process is stopped for 400 of every 700 ms | 12 |
+| `-test.cpu 1`, with the 8 other parallel tests | 9, 11 and 14 |
+| `-test.cpu 1`, alone; 10 runs | 4 |
+
+**Fix.** The test no longer runs in parallel, which costs about 4 s. Its workload and limit are unchanged. With `maxLargeCost` and `maxLargeBytes` raised 1,024-fold, it fails 3 of 3 runs.

@@ -92,8 +92,8 @@ func TestExpensiveTransactionsGetNoOtherWorkerRefused(t *testing.T) {
 }
 
 // The delay of a small put is counted in large puts, so that the machine's speed does not matter.
+// The count includes this process's own scheduling delay, so the test does not run in parallel with other load generators.
 func TestSmallPutsOvertakeLargePutsOfAnotherWorker(t *testing.T) {
-	t.Parallel()
 	const concurrency = 32
 	h := startHarness(t, 1)
 	h.startBothTiers()
