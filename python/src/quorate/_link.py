@@ -43,6 +43,18 @@ def _serialize_message(message: Message) -> bytes:
     return message.SerializeToString()
 
 
+def _cancel_pending_operations(call: grpc.Future) -> None:
+    """Complete the operations of a stream that has its final status.
+
+    If a transparent retry after GOAWAY cannot connect, grpcio reports the status but can leave the read pending for ever.
+    call.cancel() does nothing after the status, and closing the channel would cancel the writes that the server is finishing.
+    """
+    if call.code() is not grpc.StatusCode.OK:
+        # The attribute is private, so a later grpcio may lack it.
+        with contextlib.suppress(AttributeError):
+            call._call.cancel(grpc.StatusCode.CANCELLED.value[0], "the stream has ended")
+
+
 class Cluster:
     """What is valid in one cluster only."""
 
@@ -160,6 +172,7 @@ class Link:
             return stub(requests, context.get_timeout(), metadata)
 
         with self._track_call(context, start_call) as call:
+            call.add_done_callback(_cancel_pending_operations)
             for response in call:
                 self._check_cluster_id(response.header)
                 yield response
