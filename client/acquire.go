@@ -27,7 +27,7 @@ const (
 
 var (
 	errEmptyName = errors.New("the lock name is empty")
-	// errTokenOvertaken means that a try-lock may have been granted a higher fencing token than a waiter's, or that a guard predates its key.
+	// errTokenOvertaken means that a try-lock may have been granted a higher fencing token than a waiter's, or that a guard or wait marker predates its key.
 	errTokenOvertaken = errors.New("a try-lock overtook the waiter")
 )
 
@@ -110,7 +110,8 @@ func (l *Lock) enqueueKey(ctx context.Context, value string) (*mvccpb.KeyValue, 
 // It returns the key Name, which may be another client's or nil, and the revision of the transaction.
 func (l *Lock) writeKeys(ctx context.Context, guardConditions []clientv3.Cmp, operations ...clientv3.Op) (*mvccpb.KeyValue, int64, error) {
 	putGuard := clientv3.OpPut(l.Name, l.Key, clientv3.WithLease(l.session.GetLease()))
-	operations = append(operations, clientv3.OpTxn(guardConditions, []clientv3.Op{putGuard}, nil), clientv3.OpGet(l.Key), clientv3.OpGet(l.Name))
+	operations = append(operations, clientv3.OpTxn(guardConditions, []clientv3.Op{putGuard}, nil),
+		clientv3.OpGet(l.Key+layout.WaitMarkerSuffix), clientv3.OpGet(l.Key), clientv3.OpGet(l.Name))
 	response, isAmbiguous, err := l.session.client.repeatTransaction(ctx, operations...)
 	if isAmbiguous || err != nil {
 		l.forbidLeaseReuse()
@@ -121,6 +122,10 @@ func (l *Lock) writeKeys(ctx context.Context, guardConditions []clientv3.Cmp, op
 	key, guard := getKeyValue(response.Responses[len(operations)-2]), getKeyValue(response.Responses[len(operations)-1])
 	if l.Token == 0 {
 		l.Token = key.GetCreateRevision()
+		if marker := getKeyValue(response.Responses[len(operations)-3]); marker != nil && marker.CreateRevision < l.Token {
+			// An unanswered attempt created the marker, and its key was deleted. A marker counts only with its key's create revision.
+			return nil, 0, errTokenOvertaken
+		}
 	}
 	if key.GetCreateRevision() != l.Token || key.GetLease() != l.session.leaseID {
 		return nil, 0, l.markLost(ErrLockLost)
@@ -151,9 +156,14 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 				case <-ctx.Done():
 				}
 			}
-			if ctx.Err() == nil {
-				// Others report a contender without a wait marker as the holder, so its deletion follows the check.
-				_, _, err = l.writeKeys(ctx, l.compareKeys(0), l.newDeletion(l.Key+layout.WaitMarkerSuffix))
+			if ctx.Err() != nil {
+				return nil, 0, context.Cause(ctx)
+			}
+			// Others report a contender without a wait marker as the holder, so its deletion follows the check, and requires the checked key Name.
+			deleteMarker := l.newDeletion(l.Key+layout.WaitMarkerSuffix, compareCreateRevision(l.Name, blocker.GetCreateRevision()))
+			guard, _, err := l.writeKeys(ctx, l.compareKeys(0), deleteMarker)
+			if err == nil && guard.GetCreateRevision() != blocker.GetCreateRevision() {
+				continue
 			}
 			return blocker, revision, cmp.Or(context.Cause(ctx), err)
 		case !shouldWait:

@@ -263,3 +263,37 @@ def test_repeated_enqueue_does_not_adopt_earlier_guard(client: quorate.Client, m
         client.try_lock("jobs/a")
     holder.close()
     client.acquire_lock("jobs/a", TIMEOUT)
+
+
+def test_repeated_enqueue_does_not_keep_earlier_wait_marker(client: quorate.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    holder = client.acquire_lock("jobs/a")
+
+    def repeat_enqueue(lock: quorate.Lock, context: Context, value: bytes) -> tuple[pb.KeyValue, int]:
+        monkeypatch.undo()
+        lock._enqueue_key(context, value)
+        # A lost response sets no token.
+        lock.token = 0
+        client.delete_key(lock.key)
+        holder.close()
+        return lock._enqueue_key(context, value)
+
+    monkeypatch.setattr(quorate.Lock, "_enqueue_key", repeat_enqueue)
+    with client.acquire_lock("jobs/a", TIMEOUT) as lock:
+        assert [stored.key for stored in client.list_keys("jobs/a/")] == [lock.key]
+
+
+def test_lock_fails_if_try_lock_precedes_marker_deletion(client: quorate.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    holder, write_keys = client.open_session(), quorate.Lock._write_keys
+    client.put_key("jobs/a", "data")
+
+    def replace_data(lock: quorate.Lock, context: Context, conditions: list[pb.Compare], *writes: pb.Operation) -> tuple[pb.KeyValue, int]:
+        if lock.token and writes:
+            client.delete_key("jobs/a")
+            client.run_transaction(Put("jobs/a", "try-lock", holder.lease_id))
+        return write_keys(lock, context, conditions, *writes)
+
+    monkeypatch.setattr(quorate.Lock, "_write_keys", replace_data)
+    # A lagging watch reports no try-lock.
+    monkeypatch.setattr(quorate.Lock, "_check_history", lambda *_: None)
+    with pytest.raises(quorate.LockHeldError):
+        client.try_lock("jobs/a")

@@ -36,7 +36,7 @@ _WAIT_MARKER_SUFFIX = "/waiting"
 
 
 class TokenOvertakenError(QuorateError):
-    """A try-lock may have been granted a higher fencing token than a waiter's, or a guard predates its key."""
+    """A try-lock may have been granted a higher fencing token than a waiter's, or a guard or wait marker predates its key."""
 
 
 def normalize_name(name: str) -> str:
@@ -186,9 +186,12 @@ class Lock(Session):
     def _write_keys(self, context: Context, guard_conditions: list[pb.Compare], *operations: pb.Operation) -> tuple[pb.KeyValue, int]:
         """Apply operations, and create the guard if guard_conditions hold. Return the key NAME, whoever owns it, and the revision."""
         put_guard = _build_conditional_write(guard_conditions, Put(self.name, self.key, self.lease_id))
-        reads = [encode_operation(Get(self.key)), encode_operation(Get(self.name))]
+        reads = [encode_operation(Get(key)) for key in (self.key + _WAIT_MARKER_SUFFIX, self.key, self.name)]
         response = self._connection.send_transaction(context, [], [*operations, put_guard, *reads], is_idempotent=True)
-        key, guard = map(_get_key_value, response.results[-2:])
+        marker, key, guard = map(_get_key_value, response.results[-3:])
+        if not self.token and 0 < marker.create_revision < key.create_revision:
+            # An unanswered attempt created the marker, and its key was deleted. A marker counts only with its key's create revision.
+            raise TokenOvertakenError
         self.token = self.token or key.create_revision
         if (key.create_revision, key.lease_id) != (self.token, self.lease_id):
             raise self._mark_lost()
@@ -212,7 +215,6 @@ class Lock(Session):
 
         start_thread(watch_try_locks)
         marker = self.key + _WAIT_MARKER_SUFFIX
-        delete_marker = _build_conditional_write([_compare_create_revision(marker, self.token)], Delete(marker))
         while True:
             blocker, revision = find_contender(self._connection, context, self.name, self.token)
             is_first = blocker is None
@@ -225,7 +227,10 @@ class Lock(Session):
                     progressed.wait(MIN_RETRY_DELAY)
                     progressed.clear()
                 # Others report a contender without a wait marker as the holder, so its deletion follows the check.
-                self._write_keys(context, self._compare_keys(0), delete_marker)
+                is_unchanged = [_compare_create_revision(marker, self.token), _compare_create_revision(self.name, blocker.create_revision)]
+                guard, _ = self._write_keys(context, self._compare_keys(0), _build_conditional_write(is_unchanged, Delete(marker)))
+                if guard.create_revision != blocker.create_revision:
+                    continue
                 return blocker, revision
             if not should_wait:
                 raise LockHeldError(f"the lock {self.name!r} is held")
