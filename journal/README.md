@@ -219,6 +219,8 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
+| [stale-wait-marker](stale-wait-marker.md) | A repeated enqueue kept its earlier wait marker |
+| [try-lock-before-marker-deletion](try-lock-before-marker-deletion.md) | A lock was granted beside a try-lock that preceded its last write |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
