@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
 
 	"quorate/internal/testutil"
@@ -76,33 +77,112 @@ func watchBesideLargeReads(t *testing.T, readerCount int, checkEvents func(hasAl
 		return
 	}
 	// The events need 4% of the link.
-	const linkBytesPerSecond, readBytes, eventBytes, eventRate, seconds = 500_000, 100_000, 1000, 20, 5
+	const eventBytes, putCount = 1000, 100
+	f := startLargeReadFixture(t, largeWindowOptions...)
+	f.startReaders(t, readerCount)
+	f.putEvents(t, putCount, eventBytes)
+	checkEvents(func() bool { return f.eventCount.Load() == putCount })
+}
+
+func TestLargeReadsStarveNoObserverOfTheirClient(t *testing.T) {
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	const eventBytes, putCount = 1000, 60
+	f, name := startLargeReadFixture(t, largeWindowOptions...), []byte("election")
+	lease, election := testutil.RequireResult(f.writer.Grant(t.Context(), 600))(t), v3electionpb.NewElectionClient(f.writer.ActiveConnection())
+	leader := testutil.RequireResult(election.Campaign(t.Context(), &v3electionpb.CampaignRequest{Name: name, Lease: int64(lease.ID)}))(t).Leader
+	observer := testutil.RequireResult(v3electionpb.NewElectionClient(f.watcher.ActiveConnection()).Observe(t.Context(), &v3electionpb.LeaderRequest{Name: name}))(t)
+	testutil.RequireResult(observer.Recv())(t)
+	var hasValue atomic.Bool
+	go func() {
+		response, err := observer.Recv()
+		hasValue.Store(err == nil && string(response.Kv.Value) == "value")
+	}()
+	f.startReaders(t, 16)
+	f.putEvents(t, putCount, eventBytes)
+	testutil.RequireResult(election.Proclaim(t.Context(), &v3electionpb.ProclaimRequest{Leader: leader, Value: []byte("value")}))(t)
+	f.putEvents(t, putCount, eventBytes)
+	testutil.WaitUntil(t, "the proclaimed value and all events have arrived", func() bool { return hasValue.Load() && f.eventCount.Load() == 2*putCount })
+}
+
+func TestKnownIssueEventsLoseTheirShareBesideLargeReads(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	// The events need 16% of the link. About 65 of them are written while the 16 responses before one are transferred.
+	const eventBytes, putCount, maxMissingCount = 4000, 1000, 130
+	f := startLargeReadFixture(t)
+	f.startReaders(t, 16)
+	f.putEvents(t, putCount, eventBytes)
+	if missingCount := putCount - int(f.eventCount.Load()); missingCount > maxMissingCount {
+		t.Errorf("%d of %d events are missing after the last put, expected at most %d", missingCount, putCount, maxMissingCount)
+	}
+}
+
+func TestKnownIssueBurstOfLargeReadsEndsLeaseOfItsClient(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	f := startLargeReadFixture(t, largeWindowOptions...)
+	lease := testutil.RequireResult(f.watcher.Grant(t.Context(), 5))(t)
+	testutil.RequireResult(f.watcher.KeepAlive(t.Context(), lease.ID))(t)
+	f.startReaders(t, 40)
+	f.putEvents(t, 440, 5000)
+	if ttl := testutil.RequireResult(f.writer.TimeToLive(t.Context(), lease.ID))(t).TTL; ttl < 0 {
+		t.Errorf("the TTL is %d, expected a live lease", ttl)
+	}
+}
+
+const largeValueBytes = 100_000
+
+var largeWindowOptions = []grpc.DialOption{grpc.WithInitialWindowSize(4 << 20), grpc.WithInitialConnWindowSize(4 << 20)}
+
+// largeReadFixture has a watcher behind a link of 500 KB/s to a proxy, and a writer with an unlimited link.
+type largeReadFixture struct {
+	writer, watcher *clientv3.Client
+	eventCount      atomic.Int64
+}
+
+func startLargeReadFixture(t *testing.T, options ...grpc.DialOption) *largeReadFixture {
+	const linkBytesPerSecond = 500_000
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	writer, address := c.NewClient(), c.StartProxy().ClientAddress
-	testutil.RequireResult(writer.Put(t.Context(), "large", strings.Repeat("v", readBytes)))(t)
+	f, address := &largeReadFixture{writer: c.NewClient()}, c.StartProxy().ClientAddress
+	testutil.RequireResult(f.writer.Put(t.Context(), "large", strings.Repeat("v", largeValueBytes)))(t)
 	config := c.BuildClientConfig(address)
-	config.DialOptions = append(config.DialOptions, grpc.WithInitialWindowSize(4<<20), grpc.WithInitialConnWindowSize(4<<20))
+	config.DialOptions = append(config.DialOptions, options...)
 	shapeLink(t, address, linkBytesPerSecond)
-	watcher := testutil.RequireResult(clientv3.New(config))(t)
-	t.Cleanup(func() { watcher.Close() })
-	responses := watcher.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
+	f.watcher = testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { f.watcher.Close() })
+	responses := f.watcher.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
 	<-responses
-	var eventCount atomic.Int64
 	go func() {
 		for response := range responses {
-			eventCount.Add(int64(len(response.Events)))
+			f.eventCount.Add(int64(len(response.Events)))
 		}
 	}()
+	return f
+}
+
+func (f *largeReadFixture) startReaders(t *testing.T, readerCount int) {
 	for range readerCount {
 		go func() {
 			for t.Context().Err() == nil {
-				_, _ = watcher.Get(t.Context(), "large")
+				_, _ = f.watcher.Get(t.Context(), "large")
 			}
 		}()
 	}
-	for range eventRate * seconds {
+}
+
+func (f *largeReadFixture) putEvents(t *testing.T, putCount, eventBytes int) {
+	const eventRate = 20
+	for range putCount {
 		time.Sleep(time.Second / eventRate)
-		testutil.RequireResult(writer.Put(t.Context(), "key", strings.Repeat("v", eventBytes)))(t)
+		testutil.RequireResult(f.writer.Put(t.Context(), "key", strings.Repeat("v", eventBytes)))(t)
 	}
-	checkEvents(func() bool { return eventCount.Load() == eventRate*seconds })
 }

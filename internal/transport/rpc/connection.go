@@ -166,7 +166,7 @@ func (c *connection) HandleError(flushQueue *FlushQueue, err error) {
 	c.confirmations.releaseTasks(flushQueue, true)
 	c.output.ClearBytes()
 	c.chargeOutputLocked()
-	c.writableWaiters, c.blockedStreamIDs = nil, nil
+	c.writableWaiters, c.partWaiters, c.blockedStreamIDs = nil, nil, nil
 	c.socket.Unregister()
 	if !c.isWriting {
 		c.releaseSocketLocked()

@@ -40,6 +40,8 @@ type writerState struct {
 	isWriting   bool
 	// outputPartBytes and unsentPartBytes are upper bounds of the frames in output and unsent whose stream has sendsParts.
 	outputPartBytes, unsentPartBytes int
+	// outputMessageBytes and unsentMessageBytes are the same for the other streams that are not unary.
+	outputMessageBytes, unsentMessageBytes int
 	// partShareBytes is the amount by which the streams with sendsParts are below their share of the recent output.
 	partShareBytes int
 	// isWriteBlocked means that the poller continues the write on EPOLLOUT.
@@ -68,7 +70,8 @@ type writerState struct {
 	// progressBytes counts the message bytes that flow control has released since the server last reclaimed output.
 	progressBytes int
 	// writableWaiters lists streams that wait only for the connection's output to shrink.
-	writableWaiters []*stream
+	// Those with sendsParts have another limit, and so wait in partWaiters.
+	writableWaiters, partWaiters []*stream
 
 	heldProbeTime      time.Duration
 	bytesSinceProbeAck int
@@ -96,6 +99,8 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	previousBytes := c.output.GetLength()
 	if c.progressPings.appendData(&c.output, s.id, data[:byteCount]); s.sendsParts {
 		c.outputPartBytes += c.output.GetLength() - previousBytes
+	} else if !s.isUnary {
+		c.outputMessageBytes += c.output.GetLength() - previousBytes
 	}
 	s.countPartShareLocked(byteCount)
 	s.countBytesLocked(byteCount)
@@ -283,7 +288,7 @@ func (c *connection) finishWriteLocked() {
 	if err := c.socket.SetInterest(!c.isReadPaused, c.isWriteBlocked); err != nil {
 		c.requestCloseLocked(err)
 	}
-	if len(c.writableWaiters) > 0 && c.writableWaiters[0].hasOutputRoomLocked() {
+	if hasWritableWaiterLocked(c.writableWaiters) || hasWritableWaiterLocked(c.partWaiters) {
 		c.notifyPollerLocked()
 	}
 	if c.isDraining && c.streams.Count == 0 && backlogBytes == 0 {
@@ -297,14 +302,24 @@ func (c *connection) hasOutputRoomLocked() bool {
 	return c.output.GetLength()+c.unsentBytes < writableOutputBytes
 }
 
+func hasWritableWaiterLocked(waiters []*stream) bool {
+	return len(waiters) > 0 && waiters[0].hasOutputRoomLocked()
+}
+
 // deliverWritable calls the waiting receivers in order, for as long as output has room.
 func (c *connection) deliverWritable(flushQueue *FlushQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for remainingCount := len(c.writableWaiters); remainingCount > 0 && len(c.writableWaiters) > 0 && c.writableWaiters[0].hasOutputRoomLocked(); remainingCount-- {
-		s := c.writableWaiters[0]
-		c.writableWaiters[0] = nil
-		c.writableWaiters = c.writableWaiters[1:]
+	c.notifyWaitersLocked(flushQueue, &c.writableWaiters)
+	c.notifyWaitersLocked(flushQueue, &c.partWaiters)
+}
+
+// notifyWaitersLocked releases the mutex during each callback.
+func (c *connection) notifyWaitersLocked(flushQueue *FlushQueue, waiters *[]*stream) {
+	for remainingCount := len(*waiters); remainingCount > 0 && hasWritableWaiterLocked(*waiters); remainingCount-- {
+		s := (*waiters)[0]
+		(*waiters)[0] = nil
+		*waiters = (*waiters)[1:]
 		s.isWritableWaiter = false
 		if s.isRemoved || !s.hasPendingRoomLocked() {
 			continue

@@ -56,7 +56,7 @@ func (s *stream) hasPendingRoomLocked() bool {
 func (s *stream) hasOutputRoomLocked() bool {
 	c := s.connection
 	if !s.sendsParts {
-		return c.hasOutputRoomLocked()
+		return c.hasOutputRoomLocked() || (!s.isUnary && c.hasMessageRoomLocked())
 	}
 	// Responses do not count, because their backlog can last for as long as the client makes calls.
 	// Parts wait in the same queue, so their share of it is their share of the link.
@@ -65,6 +65,13 @@ func (s *stream) hasOutputRoomLocked() bool {
 		limitBytes = max(limitBytes, (c.output.GetLength()+c.unsentBytes)/eventShareDivisor)
 	}
 	return min(c.outputPartBytes, c.output.GetLength())+min(c.unsentPartBytes, c.unsentBytes) < limitBytes
+}
+
+// hasMessageRoomLocked applies writableOutputBytes to a server's backlog without unary responses, unless the output budget is exhausted.
+// Pending bytes count, because messages wait there while responses fill output.
+func (c *connection) hasMessageRoomLocked() bool {
+	backlogBytes := min(c.outputMessageBytes, c.output.GetLength()) + min(c.unsentMessageBytes, c.unsentBytes) + c.pendingBytes - c.pendingUnaryBytes
+	return backlogBytes < writableOutputBytes && c.server != nil && !c.server.isOutputFull()
 }
 
 // getDirectOutputRoomLocked returns how many bytes s may add to output without waiting in pending. It may be negative.
@@ -107,6 +114,7 @@ func (c *connection) promotePartStreamLocked() bool {
 // takeOutputLocked must precede the change of unsentBytes.
 func (c *connection) takeOutputLocked() reactor.ByteQueue {
 	c.unsentPartBytes, c.outputPartBytes = min(c.unsentPartBytes, c.unsentBytes)+c.outputPartBytes, 0
+	c.unsentMessageBytes, c.outputMessageBytes = min(c.unsentMessageBytes, c.unsentBytes)+c.outputMessageBytes, 0
 	return c.output.TakeBytes()
 }
 

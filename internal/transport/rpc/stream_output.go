@@ -128,10 +128,14 @@ func (s *stream) IsWritable() bool {
 
 func (s *stream) enqueueWritableWaiterLocked() {
 	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.hasPendingRoomLocked() {
-		if len(c.writableWaiters) > 2*c.streams.Count {
-			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
+		waiters := &c.writableWaiters
+		if s.sendsParts {
+			waiters = &c.partWaiters
+		}
+		if len(*waiters) > 2*c.streams.Count {
+			*waiters = slices.DeleteFunc(*waiters, func(waiter *stream) bool { return waiter.isRemoved })
 		}
 		s.isWritableWaiter = true
-		c.writableWaiters = append(c.writableWaiters, s)
+		*waiters = append(*waiters, s)
 	}
 }
