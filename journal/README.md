@@ -113,6 +113,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |
+| [large-reads-starve-streams](large-reads-starve-streams.md) | Large reads starved `Observe`, and left events less than their share |
 | [link-congestion](link-congestion.md) | Small calls on a full link cost direct clients their leases; which evidence proves a congestion |
 | [watch-events-delay-responses](watch-events-delay-responses.md) | Responses waited behind watch events on a narrow link |
 | [busy-client-throttled](busy-client-throttled.md) | The byte window throttled a busy client on an idle link |
