@@ -47,6 +47,19 @@ The current revision would not suffice: later watches start after it too.
 **Cost.** grpc-proxy relays that header. Like 0, it is no revision to resume after. A watch that does so through grpc-proxy is refused as compacted, unless it joins the ended one.
 By its source, grpc-proxy can instead merge the ended watch into a live one, so a client that never cancels it can get further responses with its ID.
 
+## A compaction during a restart
+
+**Found by** a tester (a model) that wrote none of the code. If the cluster compacted while grpc-proxy's only endpoint restarted, 200 of 200 clients listed, watched again and stayed silent, in 3 of 3 runs. `0f4185e` did the same.
+
+**Cause.** The resumed watch preceded that of `__lostleader` on the new connection. Only a refusal waited for it, so the compaction response had the header revision 0.
+
+**Fix.** A compacted start revision waits too. All 200 clients then recovered in 3 of 3 runs.
+
+**Cost.** On an unrecognized connection, a creation with grpc-proxy's options and metadata gets its compaction response 1 s late, once per stream. Later requests of that stream wait behind it.
+etcd's Go client, which Kubernetes uses, sends other metadata, and the packages send other options.
+
+**Test.** `TestCompactionResponseWaitsForIdentificationOfGRPCProxy`.
+
 ## What remains
 
 grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownIssueGRPCProxyDropsRefusalOfEtcd`). After their compaction responses, a new watch still joins the ended one, so a package cannot recover by restarting a silent watch.

@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -146,22 +147,12 @@ func TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	enableAuth(t, c.NewClient())
-	openConnection := func() *grpc.ClientConn {
-		connection := testutil.RequireResult(grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
-		t.Cleanup(func() { connection.Close() })
-		return connection
-	}
-	createWatch := func(connection *grpc.ClientConn, creation *etcdserverpb.WatchCreateRequest) etcdserverpb.Watch_WatchClient {
-		stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(testutil.NewContext(t)))(t)
-		testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
-		return stream
-	}
 	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: 7, PrevKv: true, ProgressNotify: true}
 	cluster.WaitUntil(t, "the watch of __lostleader has arrived within the delay of the refusal", func() error {
-		connection := openConnection()
-		stream := createWatch(connection, creation)
+		connection := openReplicaConnection(t, c)
+		stream := sendWatchCreation(t, connection, creation)
 		time.Sleep(100 * time.Millisecond)
-		createWatch(connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
+		sendWatchCreation(t, connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
 		if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
 			return fmt.Errorf("the first response is %v", response)
 		}
@@ -170,9 +161,45 @@ func TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy(t *testing.T) {
 		}
 		return nil
 	})
-	if response := testutil.RequireResult(createWatch(openConnection(), creation).Recv())(t); !response.Canceled || response.CompactRevision != 0 {
+	if response := testutil.RequireResult(sendWatchCreation(t, openReplicaConnection(t, c), creation).Recv())(t); !response.Canceled || response.CompactRevision != 0 {
 		t.Fatalf("the response on another connection is %v, expected a refusal", response)
 	}
+}
+
+func TestCompactionResponseWaitsForIdentificationOfGRPCProxy(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	stock := c.NewClient()
+	revision := testutil.RequireResult(stock.Put(ctx, "jobs/a", ""))(t).Header.Revision
+	testutil.RequireResult(stock.Compact(ctx, revision))(t)
+	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: revision - 1, PrevKv: true, ProgressNotify: true}
+	checkCompaction := func(stream etcdserverpb.Watch_WatchClient, headerRevision int64) error {
+		testutil.RequireResult(stream.Recv())(t)
+		if response := testutil.RequireResult(stream.Recv())(t); response.CompactRevision != revision || response.Header.Revision != headerRevision {
+			return fmt.Errorf("the second response is %v, expected compact_revision %d and header revision %d", response, revision, headerRevision)
+		}
+		return nil
+	}
+	cluster.WaitUntil(t, "the watch of __lostleader has arrived within the delay of the compaction response", func() error {
+		connection := openReplicaConnection(t, c)
+		stream := sendWatchCreation(t, connection, creation)
+		time.Sleep(100 * time.Millisecond)
+		sendWatchCreation(t, connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
+		return checkCompaction(stream, math.MaxInt64-1)
+	})
+	testutil.RequireNoError(t, checkCompaction(sendWatchCreation(t, openReplicaConnection(t, c), creation), 0))
+}
+
+func openReplicaConnection(t *testing.T, c *cluster.Cluster) *grpc.ClientConn {
+	connection := testutil.RequireResult(grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func sendWatchCreation(t *testing.T, connection *grpc.ClientConn, creation *etcdserverpb.WatchCreateRequest) etcdserverpb.Watch_WatchClient {
+	stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(testutil.NewContext(t)))(t)
+	testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
+	return stream
 }
 
 func TestKnownIssueGRPCProxyDropsRefusalOfEtcd(t *testing.T) {

@@ -69,7 +69,9 @@ func (s *stream) delayFirstRefusal(r *request) {
 	if s.hasDelayedRefusal || !s.hasGRPCProxyOptions(r) || s.hasGRPCProxyConnection() {
 		return
 	}
-	if _, s.hasDelayedRefusal = errors.AsType[RefusalError](r.checkAccess()); !s.hasDelayedRefusal {
+	_, isRefused := errors.AsType[RefusalError](r.checkAccess())
+	isCompacted := r.startRevision != 0 && r.startRevision < r.approval.CompactRevision
+	if s.hasDelayedRefusal = isRefused || isCompacted; !s.hasDelayedRefusal {
 		return
 	}
 	r.isPrepared = false
