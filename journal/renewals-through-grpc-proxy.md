@@ -89,3 +89,11 @@ Under a leader of an earlier release, a follower counts from its last entry, so 
 **Cost.** Up to 8 bytes per append. On healthy disks the value falls up to 100 ms earlier. Sessions of 2 to 10 s lasted behind grpc-proxy in 12 of 12 runs.
 
 **Tests.** `TestRemainingTTLIsNotOverstatedOnSlowDisk` failed before. `TestReadBarrierCarriesLogTimeOfUncommittedEntries` covers followers, and fails without the new field.
+
+## Open: a TTL of 3 s on a slow disk
+
+A tester (a model) that wrote none of the code found a further cost of that fix. With each fsync delayed by 250 to 600 ms, `lock --ttl 3s` behind grpc-proxy stopped its command for 12 of 12 locks, and for none before.
+Delays up to 200 ms, a direct connection, and TTLs of 4, 5 and 10 s kept their locks. A TTL of 2 s failed at 200 to 400 ms both before and after.
+
+By the code, the remaining TTL counts from the leader's log time to the applied deadline, which omits a renewal that is being committed. It therefore stays at 1 s for the commit latency longer, and the client reaches its limit.
+The fix stays, because the earlier value was overstated and this failure is safe. No remedy was tried. `TestKnownIssueShortSessionEndsBehindGRPCProxyOnSlowDisk` showed it in 2 of 3 runs.

@@ -14,17 +14,10 @@ import (
 // The applied log time trails that of the leader while the disk is slow.
 func TestRemainingTTLIsNotOverstatedOnSlowDisk(t *testing.T) {
 	t.Parallel()
-	strace, err := exec.LookPath("strace")
-	if err != nil {
-		t.Skip("delaying fsync needs strace")
-	}
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
 	stock := c.NewClient()
 	grantLease(t, stock)
-	tracer := cluster.StartProgram(t, "strace", strace, "-f", "-p", fmt.Sprint(c.Replicas[0].GetPID()),
-		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=300ms")
-	tracer.WaitForLog("attached")
-	stopTracer := sync.OnceFunc(tracer.Kill)
+	stopTracer := delayReplicaFsync(t, c, "300ms")
 	leaseID := testutil.RequireResult(stock.Grant(ctx, 5))(t).ID
 	var reportedExpiry time.Time
 	for ttl := int64(0); ttl >= 0; time.Sleep(10 * time.Millisecond) {
@@ -39,4 +32,25 @@ func TestRemainingTTLIsNotOverstatedOnSlowDisk(t *testing.T) {
 	if excess := time.Until(reportedExpiry); excess > 100*time.Millisecond {
 		t.Fatalf("the lease expired %v before the end of its reported TTL", excess)
 	}
+}
+
+func TestKnownIssueShortSessionEndsBehindGRPCProxyOnSlowDisk(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	grantLease(t, c.NewClient())
+	endpoint := startGRPCProxy(t, c.GetEndpoints()[0])
+	defer delayReplicaFsync(t, c, "400ms")()
+	checkSessionLasts(t, endpoint, 3*time.Second)
+}
+
+func delayReplicaFsync(t *testing.T, c *cluster.Cluster, delay string) (stopTracer func()) {
+	strace, err := exec.LookPath("strace")
+	if err != nil {
+		t.Skip("delaying fsync needs strace")
+	}
+	tracer := cluster.StartProgram(t, "strace", strace, "-f", "-p", fmt.Sprint(c.Replicas[0].GetPID()),
+		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter="+delay)
+	tracer.WaitForLog("attached")
+	return sync.OnceFunc(tracer.Kill)
 }
