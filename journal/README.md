@@ -157,7 +157,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
 | [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
 | [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
-| [lock-without-watch](lock-without-watch.md) | A holder whose watch waited behind writes missed that its lock was broken |
+| [lock-without-watch](lock-without-watch.md) | A holder whose watch waits behind writes misses that its lock is broken |
 | [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |

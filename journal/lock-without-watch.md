@@ -1,19 +1,12 @@
-# A holder whose watch waited behind writes missed that its lock was broken
+# A holder whose watch waits behind writes misses that its lock is broken
 
-**Found by** a tester (a model) that wrote none of the code.
+**Found by** a tester (a model) that wrote none of the code. **Open:** `TestKnownIssueBrokenLockLastsWhileItsWatchWaitsBehindWrites`.
 
-**Symptom.** Within about 0.1 s of a lock's grant, its proxy started to send a write of 1.4 MB at 50 KB/s. After `lock --break`, the holder ran beside the next one until that write ended: for 24.5 s at a TTL of 10 s.
-Both packages and `quorate lock` did so, also that of `0f4185e`. If the write started later, the holder stopped at once.
+**Symptom.** Within about 0.1 s of a lock's grant, its proxy starts to send a write of 1.4 MB at 50 KB/s. After `lock --break`, the holder runs beside the next one until that write ends: for 24.5 s at a TTL of 10 s.
+Both packages and `quorate lock` do so, also that of `0f4185e`. If the write starts later, the holder stops at once.
 
 **Cause.** A holder learns of its key's deletion from a watch, which it opens after 0.1 s. A proxy must ask its upstream to authorize a watch, and for its past events.
-In a one-core proxy these requests of the feed shared a TCP connection with the writes. Renewals did not, so the lease stayed confirmed.
-
-**Fix.** The feed has its own connection. Its messages and their authorization are unchanged. No order depended on the shared connection, since writes could already use another connection or upstream.
-With the write directly after the grant, `quorate lock` had two holders for 25.5 to 25.7 s in 3 of 6 runs before, and in 0 of 6 after.
-
-**Cost.** One more connection per upstream, which is probed about once a second: a one-core proxy has four instead of three.
-Events now share a full link with responses instead of preceding them. With events at three times a link's 50 KB/s, 143 arrived in 8 s instead of 180 in about 10 s, and 5 of 5 reads a second succeeded instead of none.
-As with every data connection, the feed uses the control connection if a load balancer leads 8 attempts to other servers.
+These requests wait behind the write. Renewals do not, so the lease stays confirmed.
 
 **Failed attempt.** The Go package ended a lock whose watch had not been created for 70% of the TTL. With the write directly after the grant:
 
@@ -27,6 +20,12 @@ But it receives the same answers whether or not its key was deleted, so any such
 
 **Rejected by reasoning.** If `lock --break` revoked the lease, a renewal would report that. But etcd's clients share a lease among locks and data, and a plain deletion would still be missed.
 
-On the control connection, events would delay renewals. On the connection for large reads, those would delay events.
+**Second failed attempt.** Commit `0472840a` gave the proxy's feed its own connection. `quorate lock` then had two holders in 0 of 6 runs instead of 3.
+It was undone, because another tester (a model) that wrote none of the code showed two regressions that need no such timing:
 
-**Test.** `TestBrokenLockEndsIfWriteBacklogPrecedesItsWatch` in `test/overload`.
+| Case | With the attempt | Without |
+|---|---|---|
+| Events take 80% of a link of 100 KB/s, beside four readers. TCP gave the feed only 40% | Two holders for 11 s after `lock --break`; the watch is cut off | 1.2 s; the watch keeps up |
+| Six rack proxies behind a round-robin balancer, and events above the link's rate | The feed used the control connection in 40 of 55 starts, and an intact lock then ended in 4 of 4 runs | 0 of 24 starts |
+
+**Not tried.** Only the feed's requests could use another connection. They share one stream with its events, so that needs a new protocol.

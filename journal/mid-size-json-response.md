@@ -10,5 +10,6 @@ Transactions failed too. Calls through a proxy did not.
 **Fix.** A response above a quarter of the budget is sent in parts. All these sizes then succeeded at 128, 192 and 256 MiB.
 
 **Cost.** Below a memory limit of 512 MiB, more responses take two evaluations, also over gRPC.
+The transfer timeout then applies to them: at 256 MiB, a read of 7.8 MB at 150 KB/s fails after 45 s, which `0f4185e` completed in 53 s.
 
 **Test.** `TestJSONResponsesOfAllSizesFitMinimumMemoryLimit`.

@@ -38,7 +38,6 @@ var probeMethod = rpc.NewMethod(wire.ProbeMethod)
 type upstreamLinks struct {
 	control *link
 	// data has one link for each poller, and then a second one for each, which carries the large responses of reads.
-	// The last link belongs to the first poller, and carries only the feed.
 	data []*link
 	// movedProbeTime is the start of the latest probe during which the routing moved the calls.
 	movedProbeTime time.Duration
@@ -80,8 +79,7 @@ func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstr
 	if err != nil {
 		return nil, 0, err
 	}
-	dataLinkCount := 2*p.options.CoreCount + 1
-	data, errs := make([]*link, dataLinkCount), make([]error, dataLinkCount)
+	data, errs := make([]*link, 2*p.options.CoreCount), make([]error, 2*p.options.CoreCount)
 	// An upstream that cannot accept one data link gets no burst of handshakes.
 	if data[0], errs[0] = p.connectDataLink(ctx, target, 0, control); errs[0] == nil {
 		var attempts sync.WaitGroup

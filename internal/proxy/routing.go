@@ -162,12 +162,6 @@ func (p *Proxy) acquireBulkLink(pollerIndex int) *link {
 	return p.routing.active.Load().getDataLink(p.options.CoreCount + pollerIndex%p.options.CoreCount).acquireReference()
 }
 
-// acquireFeedLink is acquireActiveLink for the feed. Its requests must not wait behind writes, because
-// a lock's holder detects the deletion of its key only by a watch. See journal/lock-without-watch.md.
-func (p *Proxy) acquireFeedLink() *link {
-	return p.routing.active.Load().getDataLink(2 * p.options.CoreCount).acquireReference()
-}
-
 // Connect implements route.Network.
 func (r *routing) Connect(u *route.Upstream) {
 	r.startConnection(u.Endpoint, func(flushQueue *rpc.FlushQueue, links *upstreamLinks, latency time.Duration, err error) {

@@ -17,7 +17,7 @@ type watchUpstream struct{ proxy *Proxy }
 
 // OpenStream returns nil while there is no upstream.
 func (u watchUpstream) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	l := u.proxy.acquireFeedLink()
+	l := u.proxy.acquireActiveLink(0)
 	if l == nil {
 		return nil
 	}
