@@ -65,6 +65,8 @@ type contender struct {
 	mayBeGranted bool
 	// isSharedWithClient is true if key had kv.ClientCreatorID at that write.
 	isSharedWithClient bool
+	// keepsExistingValue is true for Lock, which must not erase the value of a Campaign with its lease.
+	keepsExistingValue bool
 	// hasWrittenValue is true once a write of value may have been applied.
 	hasWrittenValue bool
 	// isOutcomeLost is true if the last write was proposed, but will never be answered.
@@ -72,7 +74,7 @@ type contender struct {
 }
 
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
-func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
+func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte, keepsExistingValue bool) (*contender, error) {
 	switch {
 	case len(name) == 0:
 		return nil, errMissingName
@@ -90,7 +92,7 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
+	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel, keepsExistingValue: keepsExistingValue}
 	if !s.admitCall(c, drainDeadline) {
 		releaseUnused()
 		return nil, rpctypes.ErrGRPCStopped
@@ -230,7 +232,7 @@ func (c *contender) hasCreatorID(response *etcdserverpb.RangeResponse, creatorID
 // adoptKey makes this call the owner of an existing key of its lease, which keeps its position.
 func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, err error) {
 	put := s.newContenderPut(c)
-	if c.hasWrittenValue {
+	if c.keepsExistingValue || c.hasWrittenValue {
 		// Another call of the lease may have been granted the lock, and have proclaimed a newer value.
 		put.GetRequestPut().Value, put.GetRequestPut().IgnoreValue = nil, true
 	}

@@ -15,7 +15,7 @@ import (
 
 // Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.
 func (s *Service) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (*v3electionpb.CampaignResponse, error) {
-	c, err := s.acquireLock(ctx, request.Name, request.Lease, request.Value)
+	c, err := s.acquireLock(ctx, request.Name, request.Lease, request.Value, false)
 	if err != nil {
 		return nil, err
 	}

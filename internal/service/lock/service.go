@@ -159,7 +159,7 @@ func (s *Service) finishCall(c *contender) {
 
 // Lock blocks until the lease holds the lock. The header's revision is the fencing token.
 func (s *Service) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
-	c, err := s.acquireLock(ctx, request.Name, request.Lease, nil)
+	c, err := s.acquireLock(ctx, request.Name, request.Lease, nil, true)
 	if err != nil {
 		return nil, err
 	}
