@@ -161,6 +161,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
+| [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
