@@ -2,12 +2,14 @@ package overload
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
@@ -118,9 +120,7 @@ func TestKnownIssueEventsLoseTheirShareBesideLargeReads(t *testing.T) {
 	f := startLargeReadFixture(t)
 	f.startReaders(t, 16)
 	f.putEvents(t, putCount, eventBytes)
-	if missingCount := putCount - int(f.eventCount.Load()); missingCount > maxMissingCount {
-		t.Errorf("%d of %d events are missing after the last put, expected at most %d", missingCount, putCount, maxMissingCount)
-	}
+	f.checkMissingEvents(t, putCount, maxMissingCount)
 }
 
 func TestKnownIssueBurstOfLargeReadsEndsLeaseOfItsClient(t *testing.T) {
@@ -130,10 +130,56 @@ func TestKnownIssueBurstOfLargeReadsEndsLeaseOfItsClient(t *testing.T) {
 		return
 	}
 	f := startLargeReadFixture(t, largeWindowOptions...)
-	lease := testutil.RequireResult(f.watcher.Grant(t.Context(), 5))(t)
-	testutil.RequireResult(f.watcher.KeepAlive(t.Context(), lease.ID))(t)
+	lease := f.startLease(t, 5)
 	f.startReaders(t, 40)
 	f.putEvents(t, 440, 5000)
+	if ttl := testutil.RequireResult(f.writer.TimeToLive(t.Context(), lease.ID))(t).TTL; ttl < 0 {
+		t.Errorf("the TTL is %d, expected a live lease", ttl)
+	}
+}
+
+func TestKnownIssueUnreadStreamStarvesWatchBesideLargeReads(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	// The events need 5% of the link. maxMissingCount corresponds to a lag of 7.5 s.
+	const windowBytes, eventBytes, putCount, maxMissingCount = 64 << 10, 1000, 400, 150
+	f := startLargeReadFixture(t, grpc.WithInitialWindowSize(windowBytes), grpc.WithInitialConnWindowSize(windowBytes))
+	request := f.putLargeRange(t)
+	testutil.RequireResult(pb.NewKVClient(f.watcher.ActiveConnection()).RangeStream(t.Context(), request))(t)
+	time.Sleep(time.Second) // The stream exhausts its flow-control window.
+	f.startReaders(t, 16)
+	// The proxy sends a large event in parts, which depend on the watch's share of the connection.
+	f.putEvents(t, 1, largeValueBytes)
+	f.putEvents(t, putCount-1, eventBytes)
+	f.checkMissingEvents(t, putCount, maxMissingCount)
+}
+
+func TestKnownIssueRangeStreamsBesideLargeReadsEndLeaseOfTheirClient(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
+	// The readers' responses take 1.4 s of the link, which is well below the TTL.
+	const readerCount, rangeStreamCount, ttlSeconds = 7, 3, 7
+	f := startLargeReadFixture(t)
+	request := f.putLargeRange(t)
+	lease := f.startLease(t, ttlSeconds)
+	f.startReaders(t, readerCount)
+	for range rangeStreamCount {
+		go func() {
+			for t.Context().Err() == nil {
+				stream, err := pb.NewKVClient(f.watcher.ActiveConnection()).RangeStream(t.Context(), request)
+				for err == nil {
+					_, err = stream.Recv()
+				}
+			}
+		}()
+	}
+	time.Sleep(28 * time.Second)
 	if ttl := testutil.RequireResult(f.writer.TimeToLive(t.Context(), lease.ID))(t).TTL; ttl < 0 {
 		t.Errorf("the TTL is %d, expected a live lease", ttl)
 	}
@@ -169,6 +215,12 @@ func startLargeReadFixture(t *testing.T, options ...grpc.DialOption) *largeReadF
 	return f
 }
 
+func (f *largeReadFixture) startLease(t *testing.T, ttlSeconds int64) *clientv3.LeaseGrantResponse {
+	lease := testutil.RequireResult(f.watcher.Grant(t.Context(), ttlSeconds))(t)
+	testutil.RequireResult(f.watcher.KeepAlive(t.Context(), lease.ID))(t)
+	return lease
+}
+
 func (f *largeReadFixture) startReaders(t *testing.T, readerCount int) {
 	for range readerCount {
 		go func() {
@@ -179,10 +231,26 @@ func (f *largeReadFixture) startReaders(t *testing.T, readerCount int) {
 	}
 }
 
+// putLargeRange writes 2 MB of values and returns the request that reads them.
+func (f *largeReadFixture) putLargeRange(t *testing.T) *pb.RangeRequest {
+	const keyCount, valueBytes = 40, 50_000
+	for index := range keyCount {
+		testutil.RequireResult(f.writer.Put(t.Context(), fmt.Sprint("range/", index), strings.Repeat("v", valueBytes)))(t)
+	}
+	return &pb.RangeRequest{Key: []byte("range/"), RangeEnd: []byte("range0")}
+}
+
 func (f *largeReadFixture) putEvents(t *testing.T, putCount, eventBytes int) {
 	const eventRate = 20
 	for range putCount {
 		time.Sleep(time.Second / eventRate)
 		testutil.RequireResult(f.writer.Put(t.Context(), "key", strings.Repeat("v", eventBytes)))(t)
+	}
+}
+
+func (f *largeReadFixture) checkMissingEvents(t *testing.T, putCount, maxMissingCount int) {
+	t.Helper()
+	if missingCount := putCount - int(f.eventCount.Load()); missingCount > maxMissingCount {
+		t.Errorf("%d of %d events are missing after the last put, expected at most %d", missingCount, putCount, maxMissingCount)
 	}
 }
