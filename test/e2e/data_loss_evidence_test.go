@@ -69,6 +69,8 @@ func TestTrustDiskRefusesCopyFromBeforeRebuild(t *testing.T) {
 	target.RestoreDisk(oldDisk)
 	target.Start()
 	target.WaitForLog("this machine had synced another log")
+	// That line precedes the socket for trust-disk.
+	cluster.WaitUntil(t, "the replica has loaded its data", func() error { return checkErrorText(target.CheckReady(), "503") })
 	requireFailure(t, "another log", cluster.RunQuorate, "recover", "trust-disk", "--data-dir", target.DataDirectory)
 }
 
