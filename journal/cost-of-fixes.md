@@ -60,3 +60,16 @@ Every run served 344,000 requests/s without a violation, a refusal, an error or 
 | Lock p99 in ms | 20, 12, 14 | 21, 16, 16 |
 | Watch p99 in ms | 54, 45, 48 | 61, 53, 52 |
 | Replicas' CPU time per request in µs | 38.7, 39.8, 39.5 | 39.7, 40.6, 40.5 |
+
+## After the last fix
+
+The same `fleet`, with `0f4185e` and `67f0a08`. The host withheld 3 to 9 cores, so these runs check the answers, but measure no cost: the rates of puts varied by a factor of ten.
+The first run of `0f4185e` exceeded the 150 s that it shared with those workloads. All others served 344,000 to 346,000 requests/s without a violation, a refusal, an error or a lost lease.
+
+| Figure | `0f4185e` | `67f0a08` |
+|---|---|---|
+| Withheld cores | 9.1, 5.2 | 3.8, 2.9, 5.0 |
+| Read p99 in ms | 180, 51 | 48, 39, 60 |
+| Lock p99 in ms | 179, 49 | 60, 36, 65 |
+| Watch p99 in ms | 230, 92 | 95, 68, 100 |
+| Replicas' CPU time per request in µs | 30.8, 35.3 | 36.8, 37.9, 35.9 |
