@@ -67,7 +67,7 @@ One of 20,000 further seeds found a third. A disk error during an interrupted sa
 ## Liveness reports beyond the first 2,000 seeds
 
 14,200 seeds with the [streamed replay](restart-memory.md) forced at every start gave no safety violation, and three of liveness. Their causes are in the simulator's model, which is unchanged, so a long run can report them.
-`TestKnownIssueRecoveryExceedsLivenessTimeout` runs the first two.
+Since appends carry the log time, the first two seeds pass without a fix, as do all seeds below 10,000. Their expected-failure test was therefore removed.
 
 | Seed | Also without that replay | Cause |
 |---|---|---|

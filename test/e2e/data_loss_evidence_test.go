@@ -70,7 +70,7 @@ func TestTrustDiskRefusesCopyFromBeforeRebuild(t *testing.T) {
 	target.Start()
 	target.WaitForLog("this machine had synced another log")
 	// That line precedes the socket for trust-disk.
-	cluster.WaitUntil(t, "the replica has loaded its data", func() error { return checkErrorText(target.CheckReady(), "503") })
+	cluster.WaitUntil(t, "the replica has loaded its data", func() error { return checkErrorText(target.CheckReady(), "not ready") })
 	requireFailure(t, "another log", cluster.RunQuorate, "recover", "trust-disk", "--data-dir", target.DataDirectory)
 }
 

@@ -43,13 +43,3 @@ func TestKnownIssueAllVotersOfEarlierMembershipReturnAlone(t *testing.T) {
 		s.requireNoElection(formerVoters...)
 	})
 }
-
-// In seed 6291, a member starts 14 s after the faults and catches up with a maxInflightBytes of 1,000.
-// In seed 7948, a link delivers the frames that it queued during the faults for another 27 s.
-func TestKnownIssueRecoveryExceedsLivenessTimeout(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	for _, seed := range []uint64{6291, 7948} {
-		runSeeds(t, seed, 1)
-	}
-}
