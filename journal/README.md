@@ -124,6 +124,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [contender-index](contender-index.md) | `upgrade finalize` and `member remove` stalled a cluster with many leased keys |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes after `0f4185e` cost |
+| [fault-record](fault-record.md) | A record of 30 minutes under faults |
 | [data-loss-evidence](data-loss-evidence.md) | One start erased the evidence that a disk had lost data |
 | [deleted-guard](deleted-guard.md) | A try-lock was granted beside a holder |
 | [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
