@@ -63,13 +63,15 @@ Every run served 344,000 requests/s without a violation, a refusal, an error or 
 
 ## After the last fix
 
-The same `fleet`, with `0f4185e` and `67f0a08`. The host withheld 3 to 9 cores, so these runs check the answers, but measure no cost: the rates of puts varied by a factor of ten.
-The first run of `0f4185e` exceeded the 150 s that it shared with those workloads. All others served 344,000 to 346,000 requests/s without a violation, a refusal, an error or a lost lease.
+The same `fleet`, with `0f4185e` and `67f0a08`. Every run served 344,000 requests/s without a violation, a refusal, an error or a lost lease.
 
 | Figure | `0f4185e` | `67f0a08` |
 |---|---|---|
-| Withheld cores | 9.1, 5.2 | 3.8, 2.9, 5.0 |
-| Read p99 in ms | 180, 51 | 48, 39, 60 |
-| Lock p99 in ms | 179, 49 | 60, 36, 65 |
-| Watch p99 in ms | 230, 92 | 95, 68, 100 |
-| Replicas' CPU time per request in µs | 30.8, 35.3 | 36.8, 37.9, 35.9 |
+| Cores that the host withheld | 2.3, 0.2, 0.3 | 0.2, 0.8, 0.3 |
+| Read p99 in ms | 20, 7, 14 | 10, 16, 13 |
+| Lock p99 in ms | 27, 7, 197 | 10, 21, 11 |
+| Watch p99 in ms | 56, 43, 197 | 45, 54, 48 |
+| Replicas' CPU time per request in µs | 37.1, 39.9, 39.4 | 40.7, 39.9, 40.7 |
+
+In a first comparison the host withheld 3 to 9 cores, and one run of `0f4185e` timed out. The others had no violation, and a read p99 of 39 to 180 ms.
+The rates of puts varied by a factor of ten there, so those of `0d5bc36` are the latest.
