@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
 | [grpc-go-stream-memory](grpc-go-stream-memory.md) | With `--transport grpc-go`, streams without credentials killed a replica |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
+| [handshake-collapse](handshake-collapse.md) | JSON clients stayed in a cycle of timeouts and handshakes |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
 | [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |

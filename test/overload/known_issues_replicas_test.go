@@ -95,12 +95,22 @@ func overloadReplicasWithLockCalls(t *testing.T, commandPrefix []string, quotaCo
 	})
 }
 
-// Each timeout closes an HTTP/1.1 connection, so the next request needs a handshake.
 func TestHandshakeBurstOnThrottledReplicasWithManyCoresLosesNoLease(t *testing.T) {
+	overloadReplicasWithHandshakes(t, 0.1)
+}
+
+// Accepting the connections takes all of this quota.
+func TestKnownIssueConnectionsThatExhaustQuotaStopJSONCalls(t *testing.T) {
+	testutil.ExpectFailure(t)
+	overloadReplicasWithHandshakes(t, 0.025)
+}
+
+// Each timeout closes an HTTP/1.1 connection, so the next request needs a handshake.
+func overloadReplicasWithHandshakes(t *testing.T, quotaCores float64) {
 	var configuration sync.Once
 	transport := &http.Transport{MaxIdleConnsPerHost: 1000, MaxConnsPerHost: 2000}
 	t.Cleanup(transport.CloseIdleConnections)
-	overloadReplicasWithManyCores(t, nil, 0.1, 1000, func(ctx context.Context, c *cluster.Cluster, _ directClients, index int) error {
+	overloadReplicasWithManyCores(t, nil, quotaCores, 1000, func(ctx context.Context, c *cluster.Cluster, _ directClients, index int) error {
 		configuration.Do(func() { transport.TLSClientConfig = c.BuildTLSConfig("root") })
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Replicas[index%len(c.Replicas)].GetURL("/v3/kv/range"), strings.NewReader(`{"key": "YQ=="}`))
 		if err != nil {

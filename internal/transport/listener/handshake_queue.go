@@ -2,7 +2,6 @@ package listener
 
 import (
 	"container/list"
-	"context"
 	"errors"
 	"net"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/cores"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
@@ -25,8 +25,6 @@ const (
 	// At that bound, the handshakes that have waited for their clients for maxClientDelay in total are closed, once per evictionInterval.
 	maxClientDelay   = time.Second
 	evictionInterval = 100 * time.Millisecond
-	// hangUpCheckInterval bounds the time for which a queued handshake keeps a socket that its client has closed.
-	hangUpCheckInterval = time.Second
 	// A step that lasts minThrottledDuration was probably stopped by a CPU quota, of which one busy core can take all.
 	// Its core then stays unused for idleFactor times that duration, up to maxIdleDuration, so that consensus has whole periods.
 	minThrottledDuration = 20 * time.Millisecond
@@ -34,7 +32,7 @@ const (
 	maxIdleDuration      = 300 * time.Millisecond
 )
 
-var errClientClosed = errors.New("the client closed the connection while its TLS handshake was queued")
+var errHandshakeDropped = errors.New("the TLS handshake was dropped from the queue, because of overload or because its client closed the connection")
 
 // handshakeQueue bounds the connections that have not yet chosen a protocol, and the cores that compute their TLS handshakes.
 // Unbounded, those goroutines take the processors and the CPU quota from consensus (journal/handshake-burst.md).
@@ -51,6 +49,11 @@ type handshakeQueue struct {
 	// are about to give up. startedWaiters, to which the server has already replied, has the oldest first.
 	newWaiters, startedWaiters list.List
 	prefersStarted             bool
+	// Under a small CPU quota, pacer delays newWaiters until resumeTime. It never delays startedWaiters, because a client of TLS 1.3
+	// has then sent its first request. If that times out, an HTTP/1.1 client closes the connection and needs another handshake.
+	pacer      eventloop.QuotaPacer
+	resumeTime time.Duration
+	backlog    handshakeBacklog
 }
 
 func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
@@ -76,13 +79,12 @@ func (q *handshakeQueue) isEmpty() bool { return len(q.slots) == 0 }
 type handshake struct {
 	queue  *handshakeQueue
 	socket net.Conn
-	// Only the connection's goroutine uses hasCore and hasReplied.
-	hasCore, hasReplied bool
-	coreGrants          chan struct{}
+	// The connection's goroutine owns these fields, except while h is a waiter.
+	hasHello, offersHTTP2, hasCore, hasReplied bool
 
 	// The queue's mutex guards the remaining fields. clientDelay omits the current wait, whose waitStartTime is 0 if there is none.
 	clientDelay, waitStartTime time.Duration
-	coreGrantTime              time.Duration
+	enqueueTime, coreGrantTime time.Duration
 }
 
 // admitSocket waits until fewer than the maximum number of handshakes are pending. Slow or silent clients delay it by about maxClientDelay at most.
@@ -97,7 +99,7 @@ func (q *handshakeQueue) admitSocket(socket net.Conn) *handshake {
 		case <-time.After(evictionInterval):
 		}
 	}
-	h := &handshake{queue: q, socket: socket, coreGrants: make(chan struct{}, 1), waitStartTime: clock.ReadMonotonic()}
+	h := &handshake{queue: q, socket: socket, waitStartTime: clock.ReadMonotonic()}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.pending[h] = struct{}{}
@@ -131,32 +133,21 @@ func (h *handshake) stopWaiting() {
 func (h *handshake) finishHandshake() { <-h.queue.slots }
 
 // acquireCore ends a wait for the client. After an error h may still hold a core.
-func (h *handshake) acquireCore(ctx context.Context) error {
+func (h *handshake) acquireCore() error {
 	waiters, element := h.requestCore()
 	if element == nil {
-		h.hasCore = true
 		return nil
 	}
-	var err error
-	for err == nil && !h.hasCore {
-		select {
-		case <-h.coreGrants:
-			h.hasCore = true
-		case <-time.After(hangUpCheckInterval):
-		case <-ctx.Done():
-		}
-		if err = ctx.Err(); err == nil && reactor.HasHungUp(h.socket) {
-			err = errClientClosed
-		}
+	// A grant or a drop interrupts this wait. Periodic checks by thousands of waiters would exhaust a small CPU quota.
+	reactor.WaitForHangUp(h.socket)
+	h.queue.mutex.Lock()
+	// This does nothing after such an interruption.
+	waiters.Remove(element)
+	h.queue.mutex.Unlock()
+	if !h.hasCore || reactor.HasHungUp(h.socket) {
+		return errHandshakeDropped
 	}
-	if !h.hasCore {
-		h.queue.mutex.Lock()
-		defer h.queue.mutex.Unlock()
-		// A grant since the select has removed the element already.
-		waiters.Remove(element)
-		h.hasCore = len(h.coreGrants) > 0
-	}
-	return err
+	return h.socket.SetReadDeadline(time.Time{})
 }
 
 // requestCore returns a nil element if it has taken a free core.
@@ -166,12 +157,16 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 	defer q.mutex.Unlock()
 	h.clientDelay, h.waitStartTime = h.clientDelay+clock.ReadMonotonic()-h.waitStartTime, 0
 	switch {
-	case q.freeCoreCount > q.countDisabledCores():
-		q.freeCoreCount, h.coreGrantTime = q.freeCoreCount-1, clock.ReadMonotonic()
+	case q.hasFreeCoreLocked() && (h.hasReplied || !q.isPausedLocked()):
+		h.takeCoreLocked()
 		return nil, nil
 	case h.hasReplied:
 		return &q.startedWaiters, q.startedWaiters.PushBack(h)
 	default:
+		h.enqueueTime = clock.ReadMonotonic()
+		if q.backlog.recordArrival(h.enqueueTime, q.newWaiters.Len(), cores.GetQuota()) {
+			q.dropStaleWaitersLocked(h.enqueueTime)
+		}
 		return &q.newWaiters, q.newWaiters.PushFront(h)
 	}
 }
@@ -186,36 +181,60 @@ func (h *handshake) releaseCore() {
 	defer q.mutex.Unlock()
 	h.hasCore, h.waitStartTime = false, clock.ReadMonotonic()
 	stepDuration := h.waitStartTime - h.coreGrantTime
-	if stepDuration < minThrottledDuration {
-		q.assignCoreLocked()
-		return
+	if pauseDuration := q.pacer.FinishWork(); pauseDuration > 0 {
+		q.resumeTime = h.waitStartTime + pauseDuration
+		q.assignCoresAfter(pauseDuration, 0)
 	}
-	time.AfterFunc(min(idleFactor*stepDuration, maxIdleDuration), func() {
+	if stepDuration < minThrottledDuration {
+		q.assignCoresLocked(1)
+	} else {
+		q.assignCoresAfter(min(idleFactor*stepDuration, maxIdleDuration), 1)
+	}
+}
+
+func (q *handshakeQueue) hasFreeCoreLocked() bool { return q.freeCoreCount > q.countDisabledCores() }
+
+func (q *handshakeQueue) isPausedLocked() bool { return clock.ReadMonotonic() < q.resumeTime }
+
+func (h *handshake) takeCoreLocked() {
+	h.queue.freeCoreCount--
+	h.queue.pacer.StartWork()
+	h.hasCore, h.coreGrantTime = true, clock.ReadMonotonic()
+}
+
+func (q *handshakeQueue) assignCoresAfter(delay time.Duration, releasedCoreCount int) {
+	time.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.assignCoreLocked()
+		q.assignCoresLocked(releasedCoreCount)
 	})
 }
 
-func (q *handshakeQueue) assignCoreLocked() {
-	waiters := &q.newWaiters
-	if q.prefersStarted = !q.prefersStarted; waiters.Len() == 0 || (q.prefersStarted && q.startedWaiters.Len() > 0) {
-		waiters = &q.startedWaiters
+func (q *handshakeQueue) assignCoresLocked(releasedCoreCount int) {
+	for q.freeCoreCount += releasedCoreCount; q.hasFreeCoreLocked(); {
+		waiters := &q.newWaiters
+		if waiters.Len() == 0 || q.isPausedLocked() || (q.prefersStarted && q.startedWaiters.Len() > 0) {
+			waiters = &q.startedWaiters
+		}
+		if waiters.Len() == 0 {
+			return
+		}
+		q.prefersStarted = waiters == &q.newWaiters
+		h := waiters.Remove(waiters.Front()).(*handshake)
+		h.takeCoreLocked()
+		h.interruptWait()
 	}
-	if waiters.Len() == 0 || q.freeCoreCount < q.countDisabledCores() {
-		q.freeCoreCount++
-		return
-	}
-	h := waiters.Remove(waiters.Front()).(*handshake)
-	h.coreGrantTime = clock.ReadMonotonic()
-	h.coreGrants <- struct{}{}
+}
+
+func (h *handshake) interruptWait() {
+	// This fails only on a closed socket, whose wait has ended too.
+	_ = h.socket.SetReadDeadline(time.Unix(1, 0))
 }
 
 // queuedConn is the socket below a TLS connection. crypto/tls computes between a read and the next read or write,
-// so until endQueuing a read returns with a core, and an operation that may block releases it.
+// so from the ClientHello until endQueuing a read returns with a core, and an operation that may block releases it.
 type queuedConn struct {
 	net.Conn
-	ctx       context.Context
 	handshake *handshake
 }
 
@@ -228,8 +247,8 @@ func (c *queuedConn) Read(buffer []byte) (int, error) {
 		h.releaseCore()
 	}
 	byteCount, err := c.Conn.Read(buffer)
-	if err == nil && !h.hasCore {
-		if err := h.acquireCore(c.ctx); err != nil {
+	if err == nil && h.hasHello && !h.hasCore {
+		if err := h.acquireCore(); err != nil {
 			return 0, err
 		}
 	}
@@ -244,7 +263,7 @@ func (c *queuedConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func (c *queuedConn) endQueuing() { c.ctx, c.handshake = nil, nil }
+func (c *queuedConn) endQueuing() { c.handshake = nil }
 
 func (c *queuedConn) NetConn() net.Conn { return c.Conn }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/reactor/reactortest"
@@ -45,11 +47,11 @@ func startHandshakeFixture(t *testing.T, maxPendingCount int, handleHello func(s
 	return &handshakeFixture{server, socket.Addr().String(), &tls.Config{InsecureSkipVerify: true}} //nolint:gosec // The server names only label the handshakes.
 }
 
-func (f *handshakeFixture) runHandshake(ctx context.Context, serverName string) error {
+func (f *handshakeFixture) runHandshake(ctx context.Context, serverName string, protocols ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, testutil.Timeout)
 	defer cancel()
 	config := f.clientTLS.Clone()
-	config.ServerName = serverName
+	config.ServerName, config.NextProtos = serverName, protocols
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", f.address)
 	if err != nil {
 		return err
@@ -136,5 +138,30 @@ func TestThrottledHandshakeLeavesItsCoreIdle(t *testing.T) {
 	testutil.RequireNoError(t, f.runHandshake(t.Context(), "next"))
 	if elapsed, expected := time.Since(startTime), (1+idleFactor)*stepDuration; elapsed < expected {
 		t.Errorf("the next handshake ended after %v, expected at least %v", elapsed, expected)
+	}
+}
+
+// It is not parallel, because the quota belongs to the process.
+func TestSmallQuotaDelaysOnlyNewHandshakes(t *testing.T) {
+	// One step exceeds this quota's share of many periods, so each is followed by the longest pause.
+	const quotaCores, pauseDuration, handshakeCount = 1e-6, 100 * time.Millisecond, 4
+	cores.SetQuota(quotaCores)
+	defer cores.SetQuota(0)
+	f := startHandshakeFixture(t, maxPendingHandshakes, func(string) {})
+	startTime := time.Now()
+	for range handshakeCount {
+		testutil.RequireNoError(t, f.runHandshake(t.Context(), "client"))
+	}
+	if elapsed, expected := time.Since(startTime), (handshakeCount-1)*pauseDuration; elapsed < expected {
+		t.Errorf("%d handshakes ended after %v, expected at least %v", handshakeCount, elapsed, expected)
+	}
+
+	queue := newBoundedHandshakeQueue(maxPendingHandshakes, 1)
+	queue.resumeTime = clock.ReadMonotonic() + time.Hour
+	for _, hasReplied := range []bool{false, true} {
+		h := &handshake{queue: queue, hasReplied: hasReplied}
+		if h.requestCore(); h.hasCore != hasReplied {
+			t.Errorf("during a pause, hasCore is %v for hasReplied=%v", h.hasCore, hasReplied)
+		}
 	}
 }

@@ -14,12 +14,24 @@ func HasHungUp(socket net.Conn) bool { return pollSocket(socket, unix.POLLRDHUP)
 // IsReadable reports whether a read of a TCP or Unix socket would return at once.
 func IsReadable(socket net.Conn) bool { return pollSocket(socket, unix.POLLIN) }
 
+// WaitForHangUp blocks until HasHungUp is true or the read deadline passes. It consumes no input.
+func WaitForHangUp(socket net.Conn) {
+	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Read(func(descriptor uintptr) bool { return pollDescriptor(descriptor, unix.POLLRDHUP) })
+	}
+}
+
 func pollSocket(socket net.Conn, events int16) bool {
-	var readyCount int
+	var isReady bool
 	raw, err := socket.(syscall.Conn).SyscallConn()
-	return err != nil || raw.Control(func(descriptor uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			readyCount, err = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
+	return err != nil || raw.Control(func(descriptor uintptr) { isReady = pollDescriptor(descriptor, events) }) != nil || isReady
+}
+
+func pollDescriptor(descriptor uintptr, events int16) bool {
+	for {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return readyCount > 0
 		}
-	}) != nil || readyCount > 0
+	}
 }
