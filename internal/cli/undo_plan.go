@@ -146,8 +146,24 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 	return cmp.Or(context.Cause(ctx), steps.Flush())
 }
 
-func isShrinkingStep(step *mvccpb.KeyValue) bool {
-	return step.Version == 0 || int64(len(step.Value)) < step.CreateRevision
+// undoPass orders the steps. Deletions have their own transactions, because past --quota a replica refuses any that has a put.
+type undoPass int
+
+const (
+	passDeletions undoPass = iota
+	passShrinkingPuts
+	passOtherPuts
+	undoPassCount
+)
+
+func getStepPass(step *mvccpb.KeyValue) undoPass {
+	switch {
+	case step.Version == 0:
+		return passDeletions
+	case int64(len(step.Value)) < step.CreateRevision:
+		return passShrinkingPuts
+	}
+	return passOtherPuts
 }
 
 func (p *undoPlan) getStepAction(step *mvccpb.KeyValue) undoAction {

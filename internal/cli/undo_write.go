@@ -95,10 +95,10 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 	}
 	// The steps that free space come first, so that no intermediate state exceeds a quota that the first and the last one fit.
 	var err error
-	for _, selectsShrinking := range []bool{true, false} {
+	for pass := range undoPassCount {
 		if err == nil {
 			err = w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
-				if isShrinkingStep(step) == selectsShrinking {
+				if getStepPass(step) == pass {
 					addStep(step)
 				}
 			})
