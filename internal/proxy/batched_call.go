@@ -52,6 +52,8 @@ func (c *forwardedCall) GetRequest() batchrpc.Request {
 // NotifyAbandoned implements batchrpc.WriteHandler.
 func (c *forwardedCall) NotifyAbandoned(canceler rpc.Canceler) {
 	c.client.(rpc.Call).NotifyAbandoned(canceler)
+	// The write of a failed Lock or Campaign call still gets its outcome, which is that of an earlier copy if one was executed.
+	rpc.NotifyOriginAbandoned(c.client, canceler)
 }
 
 // AwaitsOutcome implements batchrpc.WriteHandler.

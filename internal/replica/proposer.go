@@ -231,6 +231,9 @@ func (p *proposer) failTimedOut(node *raft.Node, transport Transport, now time.D
 		groups := remaining[:pending.groupCount]
 		remaining = remaining[pending.groupCount:]
 		if pending.deadline > now || len(groups) > 0 && groups[0].awaitsOutcome {
+			if pending.deadline <= now && slices.ContainsFunc(groups, (*ProposalGroup).hasCanceledCommand) {
+				withdrawPayload(node, transport, pending)
+			}
 			p.proposed = append(p.proposed, groups...)
 			continue
 		}

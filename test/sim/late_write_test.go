@@ -139,6 +139,25 @@ func TestWriteCanceledOnIsolatedFollowerNeverCommits(t *testing.T) {
 	}
 }
 
+// The write of a Lock or Campaign call gets no timeout error, but its deadline ends its transmission.
+func TestCanceledWriteThatAwaitsOutcomeIsWithdrawnAtDeadline(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		const requestTimeout = 7 * time.Second
+		follower, late := nodes[1], &write{key: "late"}
+		s.setFilter(actionHold, func(m *raft.Message) bool { return len(m.Proposals) > 0 })
+		submitted := follower.submitWrite(late)
+		submitted.group.AwaitOutcome()
+		s.runFor(requestTimeout - time.Second)
+		submitted.isCanceled = true
+		s.runFor(2 * time.Second)
+		s.filter = nil
+		s.network.releaseHeld()
+		s.waitUntil("the outcome", func() bool { return submitted.isDone })
+		s.commitWrites(follower, 1)
+		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
+	})
+}
+
 // The follower cannot tell this partition from a slow leader: see journal/canceled-write.md.
 func TestKnownIssueWriteCanceledInUndetectedPartitionCommits(t *testing.T) {
 	testutil.ExpectFailure(t)

@@ -45,7 +45,10 @@ func (b *Backend) proposeWrite(flushQueue *rpc.FlushQueue, call rpc.Call, identi
 	b.deferRequest(flushQueue, getClientKey(call), &groupedWaiter{other: pending}, identity, write)
 }
 
-func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }
+// isCanceled includes the write of a failed Lock or Campaign call, which still awaits the result: replica.ErrCanceled means that it has no effect.
+func (w *pendingWrite) isCanceled() bool {
+	return w.call.IsAbandoned() || rpc.IsOriginAbandoned(w.call)
+}
 
 func (w *pendingWrite) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	if result.LargeDelete != nil {

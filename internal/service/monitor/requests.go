@@ -155,6 +155,9 @@ func (c *measuredCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 
 func (c *measuredCall) PrefetchState() { rpc.Prefetch(c.Call) }
 
+// IsOriginAbandoned implements rpc.IsOriginAbandoned.
+func (c *measuredCall) IsOriginAbandoned() bool { return rpc.IsOriginAbandoned(c.Call) }
+
 func (c *measuredCall) releaseCall() rpc.Call {
 	call := c.Call
 	c.Call = nil

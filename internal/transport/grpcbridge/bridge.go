@@ -43,6 +43,8 @@ type bridgedCall struct {
 	mutex sync.Mutex
 	// canceler is nil once the call is complete.
 	canceler rpc.Canceler
+	// stopOriginNotification is nil unless NotifyOriginAbandoned has registered a canceler.
+	stopOriginNotification func() bool
 
 	// The caller of SendPart and ReportOutage owns these three.
 	nextNoticeTime   time.Duration
@@ -192,6 +194,9 @@ func (c *bridgedCall) Finish(_ *rpc.FlushQueue, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.canceler = nil
+	if c.stopOriginNotification != nil {
+		c.stopOriginNotification()
+	}
 	c.responses.CloseQueue(rpc.ConvertToStatus(err).Err())
 }
 
@@ -222,6 +227,15 @@ func (c *bridgedCall) IgnoresCancellation() bool { return c.ctx.Done() == nil }
 
 // IsOriginAbandoned implements rpc.IsOriginAbandoned.
 func (c *bridgedCall) IsOriginAbandoned() bool { return isContextAbandoned(getOrigin(c.ctx)) }
+
+// NotifyOriginAbandoned implements rpc.NotifyOriginAbandoned.
+func (c *bridgedCall) NotifyOriginAbandoned(canceler rpc.Canceler) {
+	if origin, hasOrigin := c.ctx.Value(originKey{}).(context.Context); hasOrigin {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.stopOriginNotification = context.AfterFunc(origin, canceler.Cancel)
+	}
+}
 
 func (c *bridgedCall) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)

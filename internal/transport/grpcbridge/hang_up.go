@@ -33,7 +33,8 @@ func isContextAbandoned(ctx context.Context) bool {
 
 type originKey struct{}
 
-// WithoutCancelOnceSent is context.WithoutCancel for a write, except that a proxy refuses the write if ctx ends before that has its number.
+// WithoutCancelOnceSent is context.WithoutCancel for a write, except that a replica or proxy stops sending the write when ctx ends.
+// The call still waits for the outcome.
 func WithoutCancelOnceSent(ctx context.Context) context.Context {
 	return context.WithValue(context.WithoutCancel(ctx), originKey{}, ctx)
 }

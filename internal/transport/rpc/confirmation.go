@@ -38,6 +38,13 @@ func IsOriginAbandoned(info CallInfo) bool {
 	return hasOrigin && call.IsOriginAbandoned()
 }
 
+// NotifyOriginAbandoned calls canceler on another goroutine if IsOriginAbandoned(info) becomes true before the call is complete.
+func NotifyOriginAbandoned(info CallInfo, canceler Canceler) {
+	if call, hasOrigin := info.(interface{ NotifyOriginAbandoned(Canceler) }); hasOrigin {
+		call.NotifyOriginAbandoned(canceler)
+	}
+}
+
 // IgnoresCancellation reports whether info is a call of this process whose caller always waits for the outcome.
 func IgnoresCancellation(info CallInfo) bool {
 	call, isLocal := info.(interface{ IgnoresCancellation() bool })
