@@ -103,6 +103,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
 | [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
@@ -259,6 +260,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
 | [undo-under-quota](undo-under-quota.md) | `undo` stopped under a quota that both states fit |
+| [undo-past-database-quota](undo-past-database-quota.md) | `undo` could not take back the change that exceeded `--quota` |
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 | [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |
 | [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
