@@ -136,7 +136,7 @@ func (l *Lock) writeKeys(ctx context.Context, guardConditions []clientv3.Cmp, op
 // waitInQueue returns when the key is first in the queue and no try-lock is held. Its results are those of writeKeys.
 func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, shouldWait bool) (*mvccpb.KeyValue, int64, error) {
 	c := l.session.client
-	checkedRevisions := make(chan int64, 1)
+	checkedRevision, checkedRevisions := l.Token, make(chan int64, 1)
 	go func() { cancel(l.watchTryLocks(ctx, checkedRevisions)) }()
 	for {
 		blocker, header, err := layout.Name(l.Name).FindPredecessor(ctx, c.rawKV, l.Token)
@@ -150,7 +150,7 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 			return nil, 0, err
 		case isFirst && (blocker.GetLease() == l.session.leaseID || blocker.GetLease() == 0):
 			// Name is the guard, or holds data, which excludes try-locks as a guard would.
-			for checkedRevision := l.Token; checkedRevision < blocker.GetCreateRevision() && ctx.Err() == nil; {
+			for checkedRevision < blocker.GetCreateRevision() && ctx.Err() == nil {
 				select {
 				case checkedRevision = <-checkedRevisions:
 				case <-ctx.Done():

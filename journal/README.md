@@ -103,6 +103,9 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [tied-contenders](tied-contenders.md) | Two contenders of one transaction both held the lock |
+| [many-waiters-at-shutdown](many-waiters-at-shutdown.md) | A shutdown left the keys of thousands of waiters |
+| [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
 | [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
 | [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |

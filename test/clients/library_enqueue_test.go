@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,4 +119,32 @@ func TestLockFailsIfTryLockPrecedesMarkerDeletion(t *testing.T) {
 	})
 	_, err := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute}).TryLock(ctx, "job")
 	requireErrorIs(t, err, client.ErrLocked)
+}
+
+func TestLockIsGrantedPromptlyAfterDataReplacesItsNewGuard(t *testing.T) {
+	t.Parallel()
+	stock, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient(), testutil.NewContext(t)
+	testutil.RequireResult(stock.Put(ctx, "job", "try-lock", clientv3.WithLease(clientv3.LeaseID(grantLease(t, stock)))))(t)
+	// The first transaction of Lock enqueues, and the second creates the guard.
+	laterOperations := map[int64][]clientv3.Op{1: {clientv3.OpDelete("job")}, 2: {clientv3.OpDelete("job"), clientv3.OpPut("job", "data")}}
+	var transactionCount atomic.Int64
+	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
+		return newRelayServer(stock, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
+			if err := handleCall(service, stream); err != nil || info.FullMethod != etcdserverpb.KV_Txn_FullMethodName {
+				return err
+			}
+			for _, operation := range laterOperations[transactionCount.Add(1)] {
+				if _, err := stock.Do(ctx, operation); err != nil {
+					return err
+				}
+			}
+			// The watch events precede the end of the call.
+			time.Sleep(300 * time.Millisecond)
+			return nil
+		})
+	})
+	// The watch's first progress notice takes 20 s.
+	lockCtx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	testutil.RequireResult(openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute}).Lock(lockCtx, "job"))(t)
 }

@@ -208,6 +208,10 @@ func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, re
 	if index < 0 {
 		return newForeignKeyError(c.key)
 	}
+	// Neither of two such keys has a predecessor, and their fencing tokens are equal.
+	if slices.ContainsFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return !bytes.Equal(other.Key, c.key) && c.name.IsContender(other) }) {
+		return status.Errorf(codes.FailedPrecondition, "quorate: one transaction created the key %.256q and another contender of its lock; delete either, or use another lease", c.key)
+	}
 	if c.createRevision = createRevision; response.Kvs[index].Version == 1 && c.hasCreatorID(response, c.creatorID) {
 		c.header = copyHeader(response.Header, createRevision)
 	}

@@ -25,8 +25,12 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// shutdownTimeout covers an election. Only a process without a quorum waits that long.
-const shutdownTimeout = 3 * time.Second
+const (
+	// shutdownTimeout covers an election. Only a process without a quorum waits that long for its next withdrawal.
+	shutdownTimeout = 3 * time.Second
+	// maxShutdownDuration is within the default grace period of Kubernetes.
+	maxShutdownDuration = 20 * time.Second
+)
 
 // maxDrainedCallAge is the age at which a call fails after BeginDrain.
 const maxDrainedCallAge = time.Second
@@ -70,6 +74,8 @@ type Service struct {
 	trackers map[layout.Name]*tracker
 	// drainDeadlines has the monotonic time at which each call in calls reaches maxDrainedCallAge.
 	drainDeadlines map[*contender]time.Duration
+	// shutdownTimer calls finishShutdown. It is nil before Shutdown.
+	shutdownTimer *time.Timer
 }
 
 // Register adds the Lock and Election services to registrar. conn must reach the KV and Watch services and
@@ -125,17 +131,18 @@ func (s *Service) hasCallDueBy(monotonicTime time.Duration) bool {
 }
 
 // Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when
-// their keys are deleted or shutdownTimeout has passed. conn must work until then.
+// their keys are deleted, none has been for shutdownTimeout, or maxShutdownDuration has passed. conn must work until then.
 func (s *Service) Shutdown() {
 	s.mutex.Lock()
 	s.beginShutdown()
+	s.shutdownTimer = time.AfterFunc(shutdownTimeout, s.finishShutdown)
 	s.mutex.Unlock()
 	defer s.finishShutdown()
 	go func() {
 		s.calls.Wait()
 		s.finishShutdown()
 	}()
-	clock.SleepUnlessDone(s.stoppedCtx, shutdownTimeout)
+	clock.SleepUnlessDone(s.stoppedCtx, maxShutdownDuration)
 }
 
 // admitCall adds a call to s.calls, or returns false after Shutdown.
@@ -154,6 +161,9 @@ func (s *Service) finishCall(c *contender) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.drainDeadlines, c)
+	if s.shutdownTimer != nil {
+		s.shutdownTimer.Reset(shutdownTimeout)
+	}
 	s.calls.Done()
 }
 
