@@ -257,6 +257,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
 | [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
+| [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
 | [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
 | [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
 | [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |

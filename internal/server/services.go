@@ -59,7 +59,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	if s.config.EnablePprof {
 		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))
 	}
-	go s.serveTrustRequests(watchCtx)
+	s.serveTrustRequests(watchCtx)
 	return stopWatches
 }
 

@@ -75,21 +75,30 @@ func sendTrustRequest(dataDirectory string) error {
 	return fmt.Errorf("the replica refuses: %s", response)
 }
 
-// serveTrustRequests serves until ctx ends. Without it, TrustDisk still works on the stopped replica.
+// serveTrustRequests binds the socket before it returns, and serves in the background until ctx ends.
+// Without it, TrustDisk still works on the stopped replica.
 func (s *server) serveTrustRequests(ctx context.Context) {
-	listener, err := listenForTrustRequests(s.config.DataDirectory)
-	if err == nil {
-		context.AfterFunc(ctx, func() { listener.Close() })
-	}
-	for err == nil {
-		var conn net.Conn
-		if conn, err = listener.Accept(); err == nil {
-			go s.handleTrustRequest(conn)
+	logFailure := func(err error) {
+		if ctx.Err() == nil {
+			s.config.Logger.Warn("`quorate recover trust-disk` will need this replica to be stopped", "error", err)
 		}
 	}
-	if ctx.Err() == nil {
-		s.config.Logger.Warn("`quorate recover trust-disk` will need this replica to be stopped", "error", err)
+	listener, err := listenForTrustRequests(s.config.DataDirectory)
+	if err != nil {
+		logFailure(err)
+		return
 	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				logFailure(err)
+				return
+			}
+			go s.handleTrustRequest(conn)
+		}
+	}()
 }
 
 func listenForTrustRequests(dataDirectory string) (net.Listener, error) {

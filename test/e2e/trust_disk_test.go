@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -20,4 +21,20 @@ func TestTrustDiskRefusesWaitingReplicaWithoutLog(t *testing.T) {
 	cluster.WaitUntil(t, "status names the command", func() error { return checkStatusNamesTrustDisk(c) })
 	requireFailure(t, "holds no log", cluster.RunQuorate, "recover", "trust-disk", "--data-dir", replica.DataDirectory)
 	requireError(t, replica.CheckReady(), "503")
+}
+
+func TestTrustSocketPrecedesFirstResponse(t *testing.T) {
+	t.Parallel()
+	strace, err := exec.LookPath("strace")
+	if err != nil {
+		t.Skip("delaying bind needs strace")
+	}
+	c := cluster.Start(t, cluster.Options{})
+	killAll(c)
+	replica := c.Replicas[0]
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "wal")))
+	replica.CommandPrefix = []string{strace, "-D", "-f", "-o", os.DevNull, "-e", "trace=bind", "-e", "inject=bind:delay_enter=500ms"}
+	replica.Start()
+	cluster.WaitUntil(t, "the replica answers", func() error { return checkErrorText(replica.CheckReady(), "not ready") })
+	requireFailure(t, "holds no log", cluster.RunQuorate, "recover", "trust-disk", "--data-dir", replica.DataDirectory)
 }
