@@ -237,6 +237,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
 | [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
 | [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
+| [signal-after-last-descendant](signal-after-last-descendant.md) | The guard signaled a reused group ID after its last descendant |
 | [silent-json-watchers](silent-json-watchers.md) | JSON watchers went silent |
 | [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
 | [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |

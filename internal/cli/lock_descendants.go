@@ -214,6 +214,11 @@ func reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStat
 	return statuses
 }
 
+// hasChildren neither blocks nor reaps. A subreaper without children has no descendant.
+func hasChildren() bool {
+	return !errors.Is(unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
+}
+
 // reapExitedChildren does not block.
 func reapExitedChildren() {
 	for processID := 1; processID > 0; {

@@ -129,6 +129,10 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 		case <-time.After(min(max(schedule.TerminateTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)):
 		}
 		now, hasExited := clock.ReadBootTime(), graceEndTime != math.MaxInt64
+		if hasExited && !hasChildren() {
+			// statuses is about to be closed, and a signal could only reach a group with a reused ID.
+			continue
+		}
 		if !isTerminated && (now >= schedule.TerminateTime || hasExited) {
 			if isTerminated = true; !hasExited && schedule.TerminateTime != 0 {
 				g.sendReport(guardReport{IsOverdue: true})
