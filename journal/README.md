@@ -222,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
 | [python-stream-after-goaway](python-stream-after-goaway.md) | A rolling restart hung a Python stream for ever |
+| [python-test-ports](python-test-ports.md) | Two servers of a Python test could get the same port |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |

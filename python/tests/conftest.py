@@ -32,7 +32,10 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 
 def find_free_address() -> str:
-    with socket.create_server((HOST, 0)) as listener:
+    """Leave the port in TIME_WAIT. A server with SO_REUSEADDR can listen on it, but for 60 s no bind to port 0 selects it."""
+    with socket.create_server((HOST, 0)) as listener, socket.socket() as connection:
+        connection.connect(listener.getsockname())
+        listener.accept()[0].close()
         return f"{HOST}:{listener.getsockname()[1]}"
 
 
