@@ -155,6 +155,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [leader-zone-loop](leader-zone-loop.md) | A preferred member that could not win |
+| [log-repair-test](log-repair-test.md) | A test damaged a value that the WAL did not hold yet |
 | [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
 | [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
 | [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"quorate/internal/platform/memory"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -27,6 +32,7 @@ func TestRepairOfLongLogStaysWithinMemoryLimit(t *testing.T) {
 	// Damage to the last batch would count as a torn write.
 	for _, smallValue := range []string{damagedValue, "later value", "last value"} {
 		putValue(t, client, "key", smallValue)
+		waitForValueInWAL(t, replica, smallValue)
 	}
 	replica.Stop()
 	damageValue(t, replica, damagedValue)
@@ -35,4 +41,15 @@ func TestRepairOfLongLogStaysWithinMemoryLimit(t *testing.T) {
 	replica.WaitUntilReady()
 	requireValue(t, replica.NewClient(), "key", "last value")
 	requirePeakMemoryBelow(t, replica, limitKiB)
+}
+
+// waitForValueInWAL waits for replica's own write of value. The other voters can commit a put before it.
+func waitForValueInWAL(t *testing.T, replica *cluster.Replica, value string) {
+	testutil.WaitUntil(t, "the WAL holds "+value, func() bool {
+		paths := testutil.RequireResult(filepath.Glob(filepath.Join(replica.DataDirectory, "wal", "*.wal")))(t)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			content, err := os.ReadFile(path)
+			return err == nil && bytes.Contains(content, []byte(value))
+		})
+	})
 }
