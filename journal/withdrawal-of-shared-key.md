@@ -46,4 +46,7 @@ A canceled call deletes a shared key unless the other call writes it within 800 
 The log is then the same as if the other call's process had died, which is the usual reason to repeat a call, and in that case the key must go. A longer delay only moves the limit, and blocks the queue for as long.
 Nor can the paused call queue again: a withdrawal leaves the same event as an operator's deletion, or as the other call's `Unlock`, after which it must fail.
 
+A tester (a model) that wrote none of the code showed that the 800 ms also pass while nothing commits. After the leader's death with `--read-mode lease`, 0 to 12 of 40 live calls on healthy proxies failed that way (`TestKnownIssueCanceledCallDeletesSharedKeyAfterSlowElection`).
+Restarting the delay after an election might cover that case. It was not tried.
+
 A key from before version 4, or one that a plain put has created, lacks the reserved ID, and a proxy of an earlier release ignores it (`TestKnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex`). Its withdrawal is an ordinary conditional deletion, which apply cannot refuse.

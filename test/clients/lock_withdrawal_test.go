@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -204,5 +205,32 @@ func TestWaiterBehindAnotherUserEndsWithItsAccess(t *testing.T) {
 			t.Fatalf("error at %s is %v, expected a refusal before the deadline", address, err)
 		}
 		cluster.WaitForKeyCount(t, root, name+"/", 2)
+	}
+}
+
+func TestKnownIssueCanceledCallDeletesSharedKeyAfterSlowElection(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const waiterCount = 40
+	c, ctx := cluster.Start(t, cluster.Options{Flags: []string{"--read-mode", "lease"}}), testutil.NewContext(t)
+	proxies := []*clientv3.Client{c.StartProxy().NewClient(), c.StartProxy().NewClient()}
+	testutil.RequireResult(callLock(ctx, proxies[0], "job", grantLease(t, proxies[0])))(t)
+	canceledCtx, cancel := context.WithCancel(ctx)
+	callErrors := make(chan error, waiterCount)
+	for index := range waiterCount {
+		leaseID := grantLease(t, proxies[0])
+		go func() { _, _ = callLock(canceledCtx, proxies[index%2], "job", leaseID) }()
+		time.Sleep(13 * time.Millisecond)
+		go func() {
+			_, err := callLock(ctx, proxies[1-index%2], "job", leaseID)
+			callErrors <- err
+		}()
+	}
+	time.Sleep(time.Second)
+	c.WaitForLeader().Kill()
+	cancel()
+	time.Sleep(5 * time.Second)
+	if failedCount := len(callErrors); failedCount > 0 {
+		t.Fatalf("%d of %d calls that were not canceled failed, expected 0: %v", failedCount, waiterCount, <-callErrors)
 	}
 }
