@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -112,8 +113,10 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 		l.appendedBytes.Add(int64(scan.endOffset))
 	}
 	hardState := recovered.HardState
+	// No segment follows the one of createFirstSegment until its quarantine is durable.
+	mayBeUnfinishedRepair := len(scans) == 1 && scans[0].batches[0].isReset
 	l.prepare = func() error {
-		if err := l.reopenLastSegment(numbers); err != nil {
+		if err := l.reopenLastSegment(numbers, mayBeUnfinishedRepair); err != nil {
 			return err
 		}
 		if !containsSnapshot {
@@ -171,6 +174,10 @@ func (l *Log) createFirstSegment(firstBatch *batch, omittedEntries []raft.Entry,
 	if l.current, err = l.pool.openSegment(number, segmentSuffix); err != nil {
 		return err
 	}
+	return l.quarantineSegments(oldNumbers)
+}
+
+func (l *Log) quarantineSegments(oldNumbers []uint64) error {
 	if len(oldNumbers) == 0 {
 		return nil
 	}
@@ -178,7 +185,7 @@ func (l *Log) createFirstSegment(firstBatch *batch, omittedEntries []raft.Entry,
 	for _, oldNumber := range oldNumbers {
 		oldNames = append(oldNames, formatName(oldNumber, segmentSuffix))
 	}
-	return vfs.QuarantineFiles(fileSystem, directory, oldNames)
+	return vfs.QuarantineFiles(l.pool.fileSystem, l.pool.directory, oldNames)
 }
 
 // writeFirstSegment writes b, and then copies omittedEntries from damagedLog, one extent per batch.
@@ -201,7 +208,8 @@ func (l *Log) writeFirstSegment(segment *segmentFile, b *batch, omittedEntries [
 }
 
 // reopenLastSegment continues a recovered log, and releases those of numbers that are not part of it.
-func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
+// If mayBeUnfinishedRepair and none of them has this log's ID, it quarantines them instead.
+func (l *Log) reopenLastSegment(numbers []uint64, mayBeUnfinishedRepair bool) (err error) {
 	segments := l.index.segments
 	if l.current, err = l.pool.openSegment(segments[len(segments)-1].number, segmentSuffix); err != nil {
 		return err
@@ -213,10 +221,33 @@ func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
 	if err := l.pool.fileSystem.SyncDirectory(l.pool.directory); err != nil {
 		return err
 	}
-	l.pool.releaseSegments(slices.DeleteFunc(numbers, func(number uint64) bool {
+	unusedNumbers := slices.DeleteFunc(numbers, func(number uint64) bool {
 		return slices.ContainsFunc(segments, func(segment segmentInfo) bool { return segment.number == number })
-	}))
+	})
+	if mayBeUnfinishedRepair {
+		if hasOwnSegment, err := l.containsOwnSegment(unusedNumbers); err != nil {
+			return err
+		} else if !hasOwnSegment {
+			return l.quarantineSegments(unusedNumbers)
+		}
+	}
+	l.pool.releaseSegments(unusedNumbers)
 	return nil
+}
+
+// containsOwnSegment reports whether one of the segments with numbers starts with a header that has this log's ID.
+func (l *Log) containsOwnSegment(numbers []uint64) (bool, error) {
+	for _, number := range slices.Backward(numbers) {
+		path := l.pool.getPath(number, segmentSuffix)
+		block, err := vfs.ReadBlocks(l.pool.fileSystem, path, 0, vfs.BlockBytes, nil)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return false, fmt.Errorf("read %s: %w", path, err)
+		}
+		if b, err := decodeHeader(block, number); err == nil && b.getLogID() == logID(l.diskID[:logIDBytes]) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // GetDiskID returns the random identity of this log.
