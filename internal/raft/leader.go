@@ -13,6 +13,8 @@ type leaderState struct {
 	// lastVerificationIndex is this term's latest verification entry. Appends carry the verifications until the peer has saved it.
 	lastVerificationIndex uint64
 	electionTime          time.Duration
+	// predecessorLogTime is this term's minimum of EstimateLogTime. It affects no entry.
+	predecessorLogTime time.Duration
 
 	// round numbers the broadcasts that confirm leadership. A heartbeat is a round.
 	round         uint64
@@ -54,7 +56,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	n.concludeAutomaticTransfer(n.config.ID)
 	n.leader = leaderState{
 		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, applyProgressTime: n.now.Boot,
-		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{},
+		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{}, predecessorLogTime: n.estimatePredecessorLogTime(),
 	}
 	n.addMissingPeers()
 	for _, peer := range n.leader.peers {

@@ -22,7 +22,16 @@ func (n *Node) stampLogTime() time.Duration {
 // EstimateLogTime returns at least the log time that the leader would have given an entry when the latest read confirmed in this term arrived.
 // The applied log time trails that by the commit latency. Under a leader of an earlier release, it relies on the received entries.
 func (n *Node) EstimateLogTime() time.Duration {
-	return max(n.computeNextLogTime(), n.follower.leaderLogTime)
+	return max(n.computeNextLogTime(), n.follower.leaderLogTime, n.leader.predecessorLogTime)
+}
+
+// estimatePredecessorLogTime returns the log time up to which a cut-off leader may have served lease reads, or 0 without UseLeaderLease.
+// Its log time advanced no faster than real time, and stopped within one step of getMaxUnappliedLogTime after an entry that this log has.
+func (n *Node) estimatePredecessorLogTime() time.Duration {
+	if !n.config.UseLeaderLease {
+		return 0
+	}
+	return n.log.getLastEntry().LogTime + min(n.now.Raw-n.lastEntryTime, n.getMaxUnappliedLogTime()+maxLogTimeStep)
 }
 
 func (n *Node) computeNextLogTime() time.Duration {
@@ -49,7 +58,11 @@ func (n *Node) areRenewalsStalled() bool {
 // isStalledBefore reports whether the unapplied entries up to index span over half an election timeout of log time.
 func (n *Node) isStalledBefore(index uint64) bool {
 	appliedTime := n.log.getSlot(max(n.appliedIndex, n.log.baseIndex)).entry.LogTime
-	return n.log.getSlot(index).entry.LogTime-appliedTime > max(n.config.ElectionTimeout/2, maxLogTimeStep)
+	return n.log.getSlot(index).entry.LogTime-appliedTime > n.getMaxUnappliedLogTime()
+}
+
+func (n *Node) getMaxUnappliedLogTime() time.Duration {
+	return max(n.config.ElectionTimeout/2, maxLogTimeStep)
 }
 
 // AdvanceLogTime appends a tick entry if this node leads and the state machine needs one to
