@@ -8,8 +8,8 @@ import (
 const (
 	// A backlog of new handshakes is persistent if it keeps minPersistentShare of its length from one sample to the next.
 	// At that rate it would outlast the default HandshakeTimeout.
-	backlogSampleInterval = 2 * time.Second
-	minPersistentShare    = 0.9
+	backlogSampleInterval = 4 * time.Second
+	minPersistentShare    = 0.8
 	// maxPersistentWait then limits the wait of a client without HTTP/2, until the backlog is empty.
 	maxPersistentWait = 500 * time.Millisecond
 	// A dropped client reconnects, which costs about 0.1 ms. Above this rate per core of a CPU quota, that would starve consensus.

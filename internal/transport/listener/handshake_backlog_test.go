@@ -17,7 +17,7 @@ func TestOnlyBacklogThatDoesNotDrainIsPersistent(t *testing.T) {
 		isPersistent bool
 	}{
 		"new":                  {[]int{0, 1000}, false},
-		"draining":             {[]int{0, 1000, 850, 700, 550}, false},
+		"draining":             {[]int{0, 1000, 750, 500, 250}, false},
 		"growing":              {[]int{0, 1000, 2000}, true},
 		"constant":             {[]int{0, 1000, 990}, true},
 		"shortened by drops":   {[]int{0, 1000, 2000, 100}, true},
@@ -36,7 +36,7 @@ func TestOnlyBacklogThatDoesNotDrainIsPersistent(t *testing.T) {
 
 func TestBacklogIsKeptIfReconnectionsWouldExhaustQuota(t *testing.T) {
 	t.Parallel()
-	const arrivalsPerSecond, maxConnectionCount = 300, 2000
+	const arrivalsPerSecond, maxConnectionCount = 300, 3000
 	for quotaCores, expected := range map[float64]bool{0: true, 0.1: true, 0.03: false} {
 		var backlog handshakeBacklog
 		for index := range maxConnectionCount {

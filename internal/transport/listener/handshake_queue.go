@@ -12,7 +12,6 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/cores"
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
@@ -49,11 +48,7 @@ type handshakeQueue struct {
 	// are about to give up. startedWaiters, to which the server has already replied, has the oldest first.
 	newWaiters, startedWaiters list.List
 	prefersStarted             bool
-	// Under a small CPU quota, pacer delays newWaiters until resumeTime. It never delays startedWaiters, because a client of TLS 1.3
-	// has then sent its first request. If that times out, an HTTP/1.1 client closes the connection and needs another handshake.
-	pacer      eventloop.QuotaPacer
-	resumeTime time.Duration
-	backlog    handshakeBacklog
+	backlog                    handshakeBacklog
 }
 
 func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
@@ -157,8 +152,8 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 	defer q.mutex.Unlock()
 	h.clientDelay, h.waitStartTime = h.clientDelay+clock.ReadMonotonic()-h.waitStartTime, 0
 	switch {
-	case q.hasFreeCoreLocked() && (h.hasReplied || !q.isPausedLocked()):
-		h.takeCoreLocked()
+	case q.freeCoreCount > q.countDisabledCores():
+		q.freeCoreCount, h.hasCore, h.coreGrantTime = q.freeCoreCount-1, true, clock.ReadMonotonic()
 		return nil, nil
 	case h.hasReplied:
 		return &q.startedWaiters, q.startedWaiters.PushBack(h)
@@ -181,49 +176,29 @@ func (h *handshake) releaseCore() {
 	defer q.mutex.Unlock()
 	h.hasCore, h.waitStartTime = false, clock.ReadMonotonic()
 	stepDuration := h.waitStartTime - h.coreGrantTime
-	if pauseDuration := q.pacer.FinishWork(); pauseDuration > 0 {
-		q.resumeTime = h.waitStartTime + pauseDuration
-		q.assignCoresAfter(pauseDuration, 0)
-	}
 	if stepDuration < minThrottledDuration {
-		q.assignCoresLocked(1)
-	} else {
-		q.assignCoresAfter(min(idleFactor*stepDuration, maxIdleDuration), 1)
+		q.assignCoreLocked()
+		return
 	}
-}
-
-func (q *handshakeQueue) hasFreeCoreLocked() bool { return q.freeCoreCount > q.countDisabledCores() }
-
-func (q *handshakeQueue) isPausedLocked() bool { return clock.ReadMonotonic() < q.resumeTime }
-
-func (h *handshake) takeCoreLocked() {
-	h.queue.freeCoreCount--
-	h.queue.pacer.StartWork()
-	h.hasCore, h.coreGrantTime = true, clock.ReadMonotonic()
-}
-
-func (q *handshakeQueue) assignCoresAfter(delay time.Duration, releasedCoreCount int) {
-	time.AfterFunc(delay, func() {
+	time.AfterFunc(min(idleFactor*stepDuration, maxIdleDuration), func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.assignCoresLocked(releasedCoreCount)
+		q.assignCoreLocked()
 	})
 }
 
-func (q *handshakeQueue) assignCoresLocked(releasedCoreCount int) {
-	for q.freeCoreCount += releasedCoreCount; q.hasFreeCoreLocked(); {
-		waiters := &q.newWaiters
-		if waiters.Len() == 0 || q.isPausedLocked() || (q.prefersStarted && q.startedWaiters.Len() > 0) {
-			waiters = &q.startedWaiters
-		}
-		if waiters.Len() == 0 {
-			return
-		}
-		q.prefersStarted = waiters == &q.newWaiters
-		h := waiters.Remove(waiters.Front()).(*handshake)
-		h.takeCoreLocked()
-		h.interruptWait()
+func (q *handshakeQueue) assignCoreLocked() {
+	waiters := &q.newWaiters
+	if q.prefersStarted = !q.prefersStarted; waiters.Len() == 0 || (q.prefersStarted && q.startedWaiters.Len() > 0) {
+		waiters = &q.startedWaiters
 	}
+	if waiters.Len() == 0 || q.freeCoreCount < q.countDisabledCores() {
+		q.freeCoreCount++
+		return
+	}
+	h := waiters.Remove(waiters.Front()).(*handshake)
+	h.hasCore, h.coreGrantTime = true, clock.ReadMonotonic()
+	h.interruptWait()
 }
 
 func (h *handshake) interruptWait() {

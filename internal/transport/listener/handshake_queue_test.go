@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/platform/clock"
-	"quorate/internal/platform/cores"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/reactor/reactortest"
@@ -138,30 +136,5 @@ func TestThrottledHandshakeLeavesItsCoreIdle(t *testing.T) {
 	testutil.RequireNoError(t, f.runHandshake(t.Context(), "next"))
 	if elapsed, expected := time.Since(startTime), (1+idleFactor)*stepDuration; elapsed < expected {
 		t.Errorf("the next handshake ended after %v, expected at least %v", elapsed, expected)
-	}
-}
-
-// It is not parallel, because the quota belongs to the process.
-func TestSmallQuotaDelaysOnlyNewHandshakes(t *testing.T) {
-	// One step exceeds this quota's share of many periods, so each is followed by the longest pause.
-	const quotaCores, pauseDuration, handshakeCount = 1e-6, 100 * time.Millisecond, 4
-	cores.SetQuota(quotaCores)
-	defer cores.SetQuota(0)
-	f := startHandshakeFixture(t, maxPendingHandshakes, func(string) {})
-	startTime := time.Now()
-	for range handshakeCount {
-		testutil.RequireNoError(t, f.runHandshake(t.Context(), "client"))
-	}
-	if elapsed, expected := time.Since(startTime), (handshakeCount-1)*pauseDuration; elapsed < expected {
-		t.Errorf("%d handshakes ended after %v, expected at least %v", handshakeCount, elapsed, expected)
-	}
-
-	queue := newBoundedHandshakeQueue(maxPendingHandshakes, 1)
-	queue.resumeTime = clock.ReadMonotonic() + time.Hour
-	for _, hasReplied := range []bool{false, true} {
-		h := &handshake{queue: queue, hasReplied: hasReplied}
-		if h.requestCore(); h.hasCore != hasReplied {
-			t.Errorf("during a pause, hasCore is %v for hasReplied=%v", h.hasCore, hasReplied)
-		}
 	}
 }
