@@ -108,6 +108,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
 | [interrupted-wal-repair](interrupted-wal-repair.md) | A crash during a WAL repair discarded the damaged segments |
 | [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
+| [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
 | [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
 | [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |

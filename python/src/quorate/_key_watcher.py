@@ -107,7 +107,12 @@ class KeyWatcher:
 
         if context := self._remove_watch(watch):
             context.cancel(ClosedError("the watch has ended"))
-            start_thread(report_end)
+            while True:
+                with contextlib.suppress(RuntimeError):
+                    start_thread(report_end)
+                    return
+                if not watch.context.sleep_unless_ended(_WATCH_DELAY):
+                    return
 
     def _run_streams(self) -> None:
         while self._cluster_context.sleep_unless_ended(_WATCH_DELAY):
@@ -115,7 +120,8 @@ class KeyWatcher:
                 self._is_running = bool(self._watches)
                 if not self._is_running:
                     return
-            with contextlib.suppress(QuorateError):
+            # At the process's thread limit, grpcio raises RuntimeError when it opens the stream.
+            with contextlib.suppress(QuorateError, RuntimeError):
                 self._advance_watches(self._connection.retry_attempts(self._cluster_context, self._follow_stream))
 
     def _advance_watches(self, compact_revision: int) -> None:
