@@ -1,4 +1,5 @@
 GOLANGCI_LINT_VERSION := v2.15.0
+PROTOC_GEN_GO_GRPC_VERSION := v1.5.1
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
@@ -7,7 +8,7 @@ QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|ov
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python python-proto vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -19,7 +20,7 @@ release:
 		name=quorate-$(VERSION)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-s -w -X quorate/internal/platform/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
-		cp -r --parents deploy docs README.md CHANGELOG.md python/pyproject.toml $(wildcard python/src/quorate/*.* LICENSE) dist/$$name; \
+		cp -r --parents api/coordinationpb/coordination.proto deploy docs README.md CHANGELOG.md python/pyproject.toml $(wildcard python/src/quorate/*.* LICENSE) dist/$$name; \
 		tar -C dist --sort=name --owner=0 --group=0 --remove-files -czf dist/$$name.tar.gz $$name; \
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
@@ -92,6 +93,10 @@ lint-python: bin/python python-proto
 python-proto:
 	cd python/src && /usr/bin/protoc --python_out . --pyi_out . quorate/_etcd.proto
 
+go-proto: bin/protoc-gen-go bin/protoc-gen-go-grpc
+	PATH=$(CURDIR)/bin /usr/bin/protoc --go_out . --go-grpc_out . --go_opt module=quorate --go-grpc_opt module=quorate \
+		$$(git ls-files --cached --others --exclude-standard 'api/*.proto' 'internal/*.proto')
+
 lint: bin/golangci-lint
 	for module in $(MODULES); do (cd $$module && $(CURDIR)/bin/golangci-lint run) || exit 1; done
 
@@ -103,6 +108,12 @@ clean:
 
 bin/golangci-lint:
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+bin/protoc-gen-go: go.mod
+	go build -o $@ google.golang.org/protobuf/cmd/protoc-gen-go
+
+bin/protoc-gen-go-grpc:
+	GOBIN=$(CURDIR)/bin go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@$(PROTOC_GEN_GO_GRPC_VERSION)
 
 bin/python:
 	micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge python=3.11 grpcio protobuf types-protobuf mypy=2.3 ruff=0.16 pytest pip setuptools

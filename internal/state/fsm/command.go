@@ -38,6 +38,13 @@ const (
 	KindConditionalWrite                 // a condition, and the request of its put or delete
 	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind
 	KindSetQuota                         // the limit in bytes (varint), and the prefix
+	KindAcquire                          // coordinationpb.AcquireRequest. This kind and all later ones need Version5
+	KindRelease                          // coordinationpb.ReleaseRequest
+	KindProclaim                         // coordinationpb.ProclaimRequest
+	KindTransfer                         // coordinationpb.TransferRequest
+	KindBreak                            // coordinationpb.BreakRequest
+	KindRaiseEpoch                       // coordinationpb.RaiseEpochRequest
+	kindEnd
 )
 
 // AppendCommand appends the command that executes request on behalf of identity.
@@ -97,7 +104,7 @@ func (c *command) decodeCommand(data []byte) {
 }
 
 func requireKnownKind(value byte) Kind {
-	if Kind(value) < KindPut || Kind(value) == KindNumberedWrite || Kind(value) > KindSetQuota {
+	if Kind(value) < KindPut || Kind(value) == KindNumberedWrite || Kind(value) >= kindEnd {
 		// Clients do not choose the kind. Skipping the command would make this replica diverge.
 		panic(unknownKindError(value))
 	}

@@ -22,8 +22,10 @@ const (
 	Version3 Version = 3
 	// Version4 is described there too.
 	Version4 Version = 4
+	// Version5 grants locks in apply, and adds lease epochs, unrenewable leases and the rules of a restore.
+	Version5 Version = 5
 	// NewestVersion is the highest version that this release supports, and that of a new cluster.
-	NewestVersion = Version4
+	NewestVersion = Version5
 )
 
 // GetVersion returns the cluster version at the applied index. Any goroutine may call it.
