@@ -39,6 +39,19 @@ const (
 	ContenderExcluded
 )
 
+// ContenderState is the state of a contender that apply grants, which needs cluster version 5. It is 0 for any other key.
+// The values are those of coordinationpb.ContenderState, and are part of the store's records.
+type ContenderState uint8
+
+const (
+	// ContenderWaiting marks a contender that has not been granted the lock.
+	ContenderWaiting ContenderState = iota + 1
+	// ContenderGranted marks the holder.
+	ContenderGranted
+	// ContenderBroken marks a holder that must release the lock.
+	ContenderBroken
+)
+
 // IsContender reports whether k is in the queue of the lock whose keys start with prefix, which ends with a slash.
 func (k *KeyValue) IsContender(prefix []byte) bool {
 	if k.ContenderStatus == ContenderByLease {

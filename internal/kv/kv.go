@@ -15,6 +15,8 @@ type KeyValue struct {
 	Lease   int64
 	// ContenderStatus is set by the store. Only the reads of locks send it to clients.
 	ContenderStatus ContenderStatus
+	// ContenderState is 0 unless apply grants this contender. Only watch events send it to clients.
+	ContenderState ContenderState
 	// CreatorID is that of the put of this version. See wire.CreatorIDField.
 	CreatorID CreatorID
 }

@@ -17,7 +17,7 @@ import (
 //	modRevision   uvarint
 //	version       uvarint; 0 marks a tombstone, which ends here. Bits 62 and 63 hold the ContenderStatus,
 //	              or are both set: then the other bits hold the CreatorID
-//	age           uvarint: modRevision - createRevision
+//	age           uvarint: modRevision - createRevision. Bits 60 to 62 hold the ContenderState
 //	version       only with a CreatorID, as above. It is omitted if the age is 0, and is then 1
 //	lease         uvarint
 //	valueLength   uvarint
@@ -30,6 +30,7 @@ const (
 	maxSequence    = 1<<(8*sequenceBytes) - 1
 	minRecordBytes = sequenceBytes + 3
 
+	contenderStateShift  = 60
 	contenderStatusShift = 62
 	creatorIDFlags       = uint64(3) << contenderStatusShift
 )
@@ -84,6 +85,10 @@ func decodeVersionAndStatus(version uint64, kv *KeyValue) {
 	kv.Version, kv.ContenderStatus = int64(version&(1<<contenderStatusShift-1)), ContenderStatus(version>>contenderStatusShift)
 }
 
+func encodeAgeAndState(kv *KeyValue) int64 {
+	return (kv.ModRevision - kv.CreateRevision) | int64(kv.ContenderState)<<contenderStateShift
+}
+
 func hasSeparateVersion(kv *KeyValue) bool {
 	return kv.CreatorID != 0 && kv.ModRevision != kv.CreateRevision
 }
@@ -97,7 +102,7 @@ func getRecordSize(kv *KeyValue) int {
 	if hasSeparateVersion(kv) {
 		size += getUvarintSize(encodeVersionAndStatus(kv))
 	}
-	return size + getUvarintSize(kv.ModRevision-kv.CreateRevision) + getUvarintSize(kv.Lease) +
+	return size + getUvarintSize(encodeAgeAndState(kv)) + getUvarintSize(kv.Lease) +
 		getUvarintSize(int64(len(kv.Value))) + len(kv.Value)
 }
 
@@ -112,7 +117,7 @@ func encodeRecord(record []byte, sequence uint64, kv *KeyValue) {
 	if kv.Version == 0 {
 		return
 	}
-	offset += binary.PutUvarint(record[offset:], uint64(kv.ModRevision-kv.CreateRevision))
+	offset += binary.PutUvarint(record[offset:], uint64(encodeAgeAndState(kv)))
 	if hasSeparateVersion(kv) {
 		offset += binary.PutUvarint(record[offset:], uint64(encodeVersionAndStatus(kv)))
 	}
@@ -134,9 +139,13 @@ func decodeRecord(data []byte, kv *KeyValue) int {
 	decodeVersionAndStatus(version, kv)
 	if kv.ModRevision = int64(modRevision); version == 0 {
 		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil
+		kv.ContenderState = 0
 	} else {
 		var age, lease, valueLength uint64
-		if age, offset = decodeUvarint(data, offset); kv.CreatorID != 0 && age != 0 {
+		age, offset = decodeUvarint(data, offset)
+		kv.ContenderState = ContenderState(age >> contenderStateShift)
+		age &= 1<<contenderStateShift - 1
+		if kv.CreatorID != 0 && age != 0 {
 			version, offset = decodeUvarint(data, offset)
 			decodeVersionAndStatus(version, kv)
 		}

@@ -59,17 +59,25 @@ func (t *Transaction) PutRetainedContender(contender KeyValue) {
 	t.putKey(contender.Key, contender.Value, contender.Lease, putOptions{status: kv.ContenderRetained})
 }
 
+// PutContender is PutWithStatus, but sets the ContenderState, which all other puts keep. The CreatorID stays.
+func (t *Transaction) PutContender(key, value []byte, lease int64, state ContenderState) (previous KeyValue) {
+	return t.putKey(key, value, lease, putOptions{recordsStatus: true, state: state})
+}
+
 type putOptions struct {
 	// recordsStatus derives the status from the replaced version, instead of using status.
 	recordsStatus bool
 	status        ContenderStatus
 	creatorID     CreatorID
+	// state is 0 to keep that of the replaced version.
+	state ContenderState
 }
 
 func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions) (previous KeyValue) {
 	s := t.state
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease, CreatorID: options.creatorID}
+	kv.ContenderState = options.state
 	deletions := s.getPendingDeletions()
 	if deletions != nil {
 		s.saveKeyCounts(deletions, key)
@@ -90,7 +98,13 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
-		if kv.CreatorID = previous.CreatorID.GetSuccessor(kv.CreatorID); !hasSeparateVersion(&kv) {
+		if options.state == 0 {
+			kv.ContenderState = previous.ContenderState
+			kv.CreatorID = previous.CreatorID.GetSuccessor(kv.CreatorID)
+		} else {
+			kv.CreatorID = previous.CreatorID
+		}
+		if !hasSeparateVersion(&kv) {
 			// A record cannot hold both for a key that its transaction puts twice.
 			kv.CreatorID = 0
 		}

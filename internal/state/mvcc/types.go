@@ -20,6 +20,8 @@ type (
 	KeyValue = kv.KeyValue
 	// ContenderStatus is kv.ContenderStatus.
 	ContenderStatus = kv.ContenderStatus
+	// ContenderState is kv.ContenderState.
+	ContenderState = kv.ContenderState
 	// CreatorID is kv.CreatorID.
 	CreatorID = kv.CreatorID
 	// Event is kv.Event.
