@@ -74,7 +74,7 @@ func (m *Machine) markLargeLeases() {
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease
 // expires or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
-// while either exists, and while auth is enabled, because tokens expire on log time.
+// while either exists, during the restore delay, and while auth is enabled, because tokens expire on log time.
 func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
 	countDeadline := time.Duration(math.MaxInt64)
 	if m.quotas.IsCounting() {
@@ -82,7 +82,7 @@ func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool)
 	}
 	deadline, hasLeases := m.leases.GetEarliestDeadline()
 	if !hasLeases {
-		return countDeadline, m.GetAuthState().IsEnabled || m.quotas.IsCounting()
+		return countDeadline, m.GetAuthState().IsEnabled || m.quotas.IsCounting() || m.GetRestoreDelay() > 0
 	}
 	if delay := m.costBuckets.expiry - maxExpiryLevel; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)

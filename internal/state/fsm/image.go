@@ -36,6 +36,8 @@ const (
 	version4RevisionSection
 	changeHashSection
 	largeLeaseSection
+	// The sections of Version5 follow.
+	restoreSection
 	sectionCount
 )
 
@@ -48,6 +50,9 @@ func countSections(version Version) int {
 	}
 	if version == Version3 {
 		return quotaSection + 1
+	}
+	if version == Version4 {
+		return largeLeaseSection + 1
 	}
 	return sectionCount
 }
@@ -65,6 +70,9 @@ type Capture struct {
 	changeHash    uint64
 	sessions      []byte
 
+	origin              *Origin
+	maxHolderTTLSeconds int64
+
 	tokenExtensions, sessionRuns, quotas []byte
 	version4Revision                     int64
 }
@@ -76,7 +84,9 @@ func (m *Machine) Capture() *Capture {
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
-		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs()}
+		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
+		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds,
+	}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -87,7 +97,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	var sections [sectionCount][]byte
 	sections[leaseSection] = make([]byte, 0, c.leaseCount*lease.RecordBytes)
 	for target := range c.leases.VisitLeases {
-		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], target.Record)
+		sections[leaseSection] = lease.AppendLease(sections[leaseSection], target)
 	}
 	sections[largeLeaseSection] = lease.EncodeLargeIDs(c.largeLeaseIDs)
 	sections[costBucketSection] = c.costBuckets.encodeLevels()
@@ -98,6 +108,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[sessionSection] = c.sessions
 	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
+	sections[restoreSection] = encodeRestoreState(c.maxHolderTTLSeconds, c.origin)
 	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
 	for _, section := range sections[:countSections(c.version)] {
 		parts = append(parts, protowire.AppendVarint(nil, uint64(len(section))), section)
@@ -137,6 +148,9 @@ func (m *Machine) Restore(image kv.Image) error {
 	changeHash, hashErr := wire.DecodeInt(sections[changeHashSection], 1)
 	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
 	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, hashErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+		return fmt.Errorf("restore state machine: %w", err)
+	}
+	if err := m.decodeRestoreState(sections[restoreSection]); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.

@@ -56,6 +56,7 @@ func (m *Machine) attachKey(leaseID int64, key []byte) {
 	}
 	m.publishLeaseCost(target, previousCost)
 	m.markLeaseIfLarge(target)
+	m.recordContenderLease(target, key)
 }
 
 // detachKey may run long after a delete, when the key's lease has ended or its ID is in use again.

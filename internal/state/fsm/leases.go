@@ -41,14 +41,15 @@ func (m *Machine) findWritableLease(c *command) (*lease.Lease, error) {
 	return target, nil
 }
 
-// applyLeaseRenew answers for an unknown lease with TTL 0, as etcd does.
+// applyLeaseRenew answers for an unknown lease with TTL 0, as etcd does, and so for an unrenewable one.
 func (m *Machine) applyLeaseRenew(c *command) error {
 	target, err := m.findWritableLease(c)
 	if err != nil {
 		return err
 	}
 	var ttlSeconds int64
-	if target != nil {
+	if target != nil && !target.HasFlag(lease.FlagUnrenewable) {
+		m.recordHolderLease(target)
 		m.leases.Renew(target, m.GetLogTime())
 		ttlSeconds = target.TTLSeconds
 	}

@@ -59,6 +59,7 @@ type Machine struct {
 	store     *mvcc.Store
 	authState atomic.Pointer[auth.State]
 	version   atomic.Uint32
+	origin    atomic.Pointer[Origin]
 	// formerSigner is not part of the state. It may be nil.
 	formerSigner atomic.Pointer[formerSigner]
 	// leaseCosts maps the ID of each lease with many keys to the Cost of deleting them.
@@ -90,6 +91,8 @@ type Machine struct {
 	version4Revision int64
 	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since Version4.
 	changeHash uint64
+	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since Version5.
+	maxHolderTTLSeconds int64
 
 	// MemberIDs is the membership before the current entry. The caller of BeginEntry sets it, and an image does not hold it.
 	MemberIDs []uint64
@@ -124,6 +127,7 @@ func NewWithStore(store *mvcc.Store) *Machine {
 	machine := &Machine{store: store, sessions: session.NewTable(), contenders: newContenderIndex()}
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
+	machine.origin.Store(&Origin{})
 	machine.RaiseVersion(Version1)
 	machine.executor.bindMachine(machine)
 	return machine

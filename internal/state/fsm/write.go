@@ -45,9 +45,14 @@ func (m *Machine) applyDelete(c *command) error {
 // in the value and lease that it keeps. executePut cannot fail afterwards.
 func (e *executor) preparePut(request *wire.PutRequest) error {
 	if request.Lease != 0 {
-		if target := e.machine.leases.Find(request.Lease); target == nil {
+		target := e.machine.leases.Find(request.Lease)
+		if target == nil {
 			return rpctypes.ErrGRPCLeaseNotFound
-		} else if !e.machine.canAttachKey(target, request.Key) {
+		}
+		if err := e.machine.checkAttachment(target, request.Key); err != nil {
+			return err
+		}
+		if !e.machine.canAttachKey(target, request.Key) {
 			return ErrLeaseFull
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const MaxTTLSeconds = 9_000_000_000
 
 // inlineKeyCapacity makes a Lease fill one cache line.
-const inlineKeyCapacity = 6
+const inlineKeyCapacity = 5
 
 // Record is the replicated state of a lease, without its keys: those follow from the key-value store.
 type Record struct {
@@ -35,6 +35,7 @@ type Lease struct {
 	// key. It is a local cache that keeps the permission check of a renewal O(1).
 	AuthorizedWriter uint32
 	keyCount         uint32
+	flags            Flags
 	// inlineKeys holds the keys, in no particular order, if they fit. Otherwise its first element is an index of Snapshot.keySets.
 	inlineKeys [inlineKeyCapacity]mvcc.KeyID
 }

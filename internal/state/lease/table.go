@@ -35,7 +35,7 @@ type Table struct {
 
 	getKey func(mvcc.KeyID) []byte
 
-	// hash is the XOR of the hashes of all records, and of the IDs of the large leases.
+	// hash is the XOR of the hashes of all records and flags, and of the IDs of the large leases.
 	hash uint64
 }
 
@@ -56,10 +56,15 @@ func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
 	table := NewTable(getKey)
 	for encoded := range slices.Chunk(data, RecordBytes) {
 		record := decodeRecord(encoded)
-		if record.ID == 0 || record.TTLSeconds < 0 || record.TTLSeconds > MaxTTLSeconds || table.Find(record.ID) != nil {
+		flags := Flags(record.TTLSeconds >> flagsShift)
+		record.TTLSeconds &= ttlMask
+		if record.ID == 0 || record.TTLSeconds > MaxTTLSeconds || table.Find(record.ID) != nil {
 			return nil, fmt.Errorf("decode leases: ID %x is zero, occurs twice or has a TTL out of range", record.ID)
 		}
 		table.insertRecord(record)
+		if flags != 0 {
+			table.SetFlag(table.Find(record.ID), flags)
+		}
 	}
 	return table, nil
 }
@@ -148,7 +153,7 @@ func (t *Table) Remove(lease *Lease) {
 	t.slotIndexes.Remove(uint64(lease.ID))
 	t.SetKeys(lease, nil, 0)
 	t.freeSlots.appendElement(slotIndex)
-	t.hash ^= lease.computeHash()
+	t.hash ^= lease.computeHash() ^ lease.computeFlagsHash()
 	*lease = Lease{}
 }
 
