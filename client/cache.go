@@ -10,14 +10,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
 	cachePageKeyCount = 1000
-	// maxPageCount bounds the pages of a range of known size, because etcd counts all remaining keys for each.
-	maxPageCount = 8
 	// maxCacheLag is how long a cache counts as current after the start of a read whose revision it has reached.
 	maxCacheLag = 3 * progressInterval
 )
@@ -28,8 +25,6 @@ type Cache struct {
 	key, rangeEnd string
 	// cluster is the one whose revision the cache shows.
 	cluster *cluster
-	// listedLink was the current link at the start of the last listing.
-	listedLink *link
 
 	mutex    sync.RWMutex
 	values   map[string]string
@@ -114,9 +109,8 @@ func (c *Cache) followChanges(ctx context.Context) {
 	defer cancel(nil)
 	for err := error(nil); ; err = c.listKeys(ctx) {
 		if err == nil {
-			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true, overlapsRevision: true}
+			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true}
 			w.observedRevision, w.waitsAtWatchLimit = c.revision, true
-			w.verifier, w.verifiedLink = c, c.listedLink
 			w.handleEvents = func(events []*mvccpb.Event) bool {
 				c.applyEvents(events, w.revision)
 				return false
@@ -173,9 +167,8 @@ func (c *Cache) listKeys(ctx context.Context) error {
 		return err
 	}
 	c.cluster, ctx = source, source.bindContext(ctx)
-	c.listedLink = c.client.connection.selector.current.Load()
 	startTime := readClock()
-	values, revision, err := c.readValues(ctx, c.client.rawKV, 0, 0)
+	values, revision, err := c.readValues(ctx)
 	if err != nil {
 		return clientv3.ContextError(ctx, err)
 	}
@@ -188,48 +181,24 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	return nil
 }
 
-// readValues reads the prefix at revision, or at the current one for 0, and returns the revision that it has read.
-func (c *Cache) readValues(ctx context.Context, kv etcdserverpb.KVClient, revision, expectedKeyCount int64) (map[string]string, int64, error) {
-	values, request := map[string]string{}, &etcdserverpb.RangeRequest{Key: []byte(c.key), RangeEnd: []byte(c.rangeEnd), Revision: revision}
-	request.Limit = getPageLimit(expectedKeyCount)
-	revision, err := readPages(ctx, kv, request, func(keyValue *mvccpb.KeyValue) { values[string(keyValue.Key)] = string(keyValue.Value) })
-	return values, revision, err
-}
-
-// getPageLimit takes 0 if the key count is unknown.
-func getPageLimit(expectedKeyCount int64) int64 {
-	return max(cachePageKeyCount, expectedKeyCount/maxPageCount+1)
-}
-
-// readPages passes the keys of request at one revision to handleKey, and returns that revision. It modifies request.
-func readPages(ctx context.Context, kv etcdserverpb.KVClient, request *etcdserverpb.RangeRequest, handleKey func(*mvccpb.KeyValue)) (int64, error) {
+// readValues reads the prefix in pages at the current revision, and returns that revision.
+func (c *Cache) readValues(ctx context.Context) (map[string]string, int64, error) {
+	values := map[string]string{}
+	request := &etcdserverpb.RangeRequest{Key: []byte(c.key), RangeEnd: []byte(c.rangeEnd), Limit: cachePageKeyCount}
 	for {
-		response, err := kv.Range(ctx, request)
+		response, err := c.client.rawKV.Range(ctx, request)
 		if err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 		for _, keyValue := range response.Kvs {
-			handleKey(keyValue)
+			values[string(keyValue.Key)] = string(keyValue.Value)
 			request.Key = []byte(string(keyValue.Key) + "\x00")
 		}
-		if request.Revision = cmp.Or(request.Revision, response.Header.Revision); !response.More {
-			return request.Revision, nil
+		request.Revision = cmp.Or(request.Revision, response.Header.Revision)
+		if !response.More {
+			return values, request.Revision, nil
 		}
 	}
-}
-
-// recordBaseline does nothing, because the listing is the baseline.
-func (*Cache) recordBaseline(context.Context, *link, *watcher) error { return nil }
-
-func (c *Cache) verifyHistory(ctx context.Context, kv etcdserverpb.KVClient, _ *watcher) error {
-	values, _, err := c.readValues(ctx, kv, c.revision, int64(len(c.values)))
-	if err == nil && !maps.Equal(c.values, values) {
-		return errHistoryChanged
-	}
-	if hasStatus(err, rpctypes.ErrGRPCCompacted) {
-		return rpctypes.ErrCompacted
-	}
-	return err
 }
 
 func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {

@@ -1,4 +1,4 @@
-// Package client provides sessions, locks, elections and a cache on etcd's v3 API. It works with Quorate and with etcd.
+// Package client provides sessions, locks, elections and a cache. It needs Quorate 0.5 or later.
 //
 // A Lock's context ends before another holder can start, a call that fails leaves no lock
 // behind, and a Client leaves a server that is slow or has stopped answering in under a second.
@@ -38,6 +38,8 @@ var (
 	ErrOutcomeUnknown = errors.New("the write may or may not have been applied")
 	// ErrClusterChanged means that another cluster, such as a restored one, has replaced the one that issued a lease, a token or a revision.
 	ErrClusterChanged = errors.New("the endpoints now belong to another cluster")
+	// ErrUnsupportedServer means that an endpoint is etcd, or a release of Quorate that lacks the requested call.
+	ErrUnsupportedServer = errors.New("this client needs Quorate 0.5 or later")
 	// ErrNoLeader means that no candidate leads an election.
 	ErrNoLeader = errors.New("the election has no leader")
 	// ErrClosed is the cause of a context that Close or Unlock ended.

@@ -164,6 +164,9 @@ func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) er
 	if l.isBroken.Load() {
 		return newRefusalError(rpctypes.ErrorDesc(*c.selector.lastErr.Load()))
 	}
+	if err := l.requireQuorate(ctx); err != nil {
+		return err
+	}
 	if clusterID := l.cluster.id.Load(); clusterID != 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, outcome.ClusterIDMetadataKey, strconv.FormatUint(clusterID, 16))
 	}

@@ -92,8 +92,10 @@ func (l *link) Invoke(ctx context.Context, method string, request, response any,
 		return l.checkClusterID(response)
 	case server.Addr == nil:
 		return l.convertUnsentError(ctx, err)
+	case status.Code(err) == codes.Unimplemented:
+		return fmt.Errorf("%w: %s lacks %s: %w", ErrUnsupportedServer, l.address, method, err)
 	default:
-		return restoreAuthError(err)
+		return err
 	}
 }
 
@@ -139,7 +141,7 @@ func (s linkStream) RecvMsg(response any) error {
 }
 
 // sendProbe returns nil if the server answers a call that needs a read barrier. An auth error follows the barrier, so the
-// probe needs no token. AuthStatus also gives the cluster ID without one, but costs a proxy and etcd more than a read.
+// probe needs no token. AuthStatus also gives the cluster ID without one, but costs a proxy more than a read.
 func (l *link) sendProbe(ctx context.Context, timeout time.Duration) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -218,13 +218,6 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
 		previous.cancel()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if stream := s.renewals.stream; stream.isProbePending() {
-		go s.bypassProbe(ctx, l, stream)
-	} else if stream.isGRPCProxy.Load() {
-		go s.pollRemainingTTL(ctx, l)
-	}
 	sendTime := readClock()
 	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
 	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
@@ -233,10 +226,8 @@ func (s *Session) sendRenewal(ctx context.Context, l *link) error {
 	case err != nil:
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
-	case s.renewals.stream.executesRenewals.Load():
-		s.recordRenewal(sendTime)
 	default:
-		return s.readRemainingTTL(ctx, l)
+		s.recordRenewal(sendTime)
 	}
 	return err
 }
@@ -284,4 +275,22 @@ func (c *Client) removeIdleSession(session *Session) (wasIdle bool) {
 	_, wasIdle = c.idleSessions[session]
 	delete(c.idleSessions, session)
 	return wasIdle
+}
+
+func (s *Session) sendUnaryRenewal(ctx context.Context, l *link) error {
+	ctx, cancel := joinContexts(ctx, l.ctx)
+	defer cancel(nil)
+	sendTime := readClock()
+	request := &etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID}
+	response := &etcdserverpb.LeaseKeepAliveResponse{}
+	if err := l.Invoke(ctx, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, request, response); err != nil {
+		return err
+	}
+	s.checkDeadline()
+	if response.TTL <= 0 {
+		s.cancel(ErrLeaseEnded)
+	} else {
+		s.recordRenewal(sendTime)
+	}
+	return nil
 }

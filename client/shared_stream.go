@@ -6,21 +6,14 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"quorate/internal/kv/outcome"
 )
-
-// probeWatchID is requested until a server grants it. Quorate and etcd do, and answer creations in order. etcd's grpc-proxy does neither.
-const probeWatchID = 1 << 30
 
 // streamKey identifies the subscriptions that can share a stream.
 type streamKey struct {
@@ -35,16 +28,11 @@ type sharedStream struct {
 	requests chan streamRequest
 	// subscriptionCount is guarded by the streamMutex of the link. The stream ends when it reaches 0.
 	subscriptionCount int
-	// creationResponses passes the answers of creations to sendRequests, for as long as that waits for them.
-	creationResponses chan *etcdserverpb.WatchResponse
-	// The response for probeLeaseID sets one of executesRenewals and isGRPCProxy.
-	executesRenewals, isGRPCProxy atomic.Bool
-	bypassSlots                   *semaphore.Weighted
 
 	mutex sync.Mutex
 	// receivers is indexed by lease ID or watch ID.
 	receivers map[int64]*subscription
-	// pendingWatches have unanswered creations. There is only one unless the server answers them in order.
+	// pendingWatches have unanswered creations, which a server answers in order.
 	pendingWatches []*subscription
 }
 
@@ -69,8 +57,8 @@ func (l *link) openSubscription(ctx context.Context, key streamKey) *subscriptio
 	defer l.streamMutex.Unlock()
 	stream := l.sharedStreams[key]
 	if stream == nil || stream.ctx.Err() != nil {
-		stream = &sharedStream{requests: make(chan streamRequest), creationResponses: make(chan *etcdserverpb.WatchResponse, 1)}
-		stream.receivers, stream.bypassSlots = map[int64]*subscription{}, semaphore.NewWeighted(maxBypassCount)
+		stream = &sharedStream{requests: make(chan streamRequest)}
+		stream.receivers = map[int64]*subscription{}
 		stream.ctx, stream.cancel = context.WithCancelCause(metadata.NewOutgoingContext(context.Background(), callMetadata))
 		l.sharedStreams[key] = stream
 		go func() { stream.cancel(stream.runCall(l, key.method)) }()
@@ -125,10 +113,6 @@ func (s *sharedStream) runCall(l *link, method string) error {
 	if err != nil {
 		return err
 	}
-	if method == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
-		// RecvMsg reports the cause of a failed SendMsg.
-		_ = call.SendMsg(&etcdserverpb.LeaseKeepAliveRequest{ID: probeLeaseID})
-	}
 	go s.sendRequests(call)
 	for {
 		var response any = &etcdserverpb.LeaseKeepAliveResponse{}
@@ -148,44 +132,31 @@ func (s *sharedStream) runCall(l *link, method string) error {
 }
 
 func (s *sharedStream) sendRequests(call grpc.ClientStream) {
-	for isOrdered := false; ; {
+	for {
 		var request streamRequest
 		select {
 		case <-s.ctx.Done():
 			return
 		case request = <-s.requests:
 		}
-		creation := s.addReceiver(request)
-		isProbe := creation != nil && !isOrdered
-		if isProbe {
-			creation.WatchId = probeWatchID
-		}
+		s.addReceiver(request)
 		// RecvMsg reports the cause of a failed SendMsg.
-		if _ = call.SendMsg(request.message); isProbe {
-			select {
-			case <-s.ctx.Done():
-				return
-			case response := <-s.creationResponses:
-				// Only Quorate has a limit of watches. grpc-proxy would relay the refusal with an ID of its own.
-				isOrdered = response.WatchId == probeWatchID || response.WatchId < 0 && outcome.IsWatchLimit(outcome.ConvertCancelReason(response.CancelReason))
-			}
-		}
+		_ = call.SendMsg(request.message)
 	}
 }
 
-// addReceiver records who expects the response to request. It returns the creation in request, or nil.
-func (s *sharedStream) addReceiver(request streamRequest) (creation *etcdserverpb.WatchCreateRequest) {
+// addReceiver records who expects the response to request.
+func (s *sharedStream) addReceiver(request streamRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch message := request.message.(type) {
 	case *etcdserverpb.LeaseKeepAliveRequest:
 		s.receivers[message.ID] = request.sender
 	case *etcdserverpb.WatchRequest:
-		if creation = message.GetCreateRequest(); creation != nil {
+		if message.GetCreateRequest() != nil {
 			s.pendingWatches = append(s.pendingWatches, request.sender)
 		}
 	}
-	return creation
 }
 
 // findReceiver returns the subscription that expects message, or nil.
@@ -194,19 +165,11 @@ func (s *sharedStream) findReceiver(message any) (receiver *subscription) {
 	defer s.mutex.Unlock()
 	switch response := message.(type) {
 	case *etcdserverpb.LeaseKeepAliveResponse:
-		if response.ID == probeLeaseID {
-			s.executesRenewals.Store(response.TTL == 0)
-			s.isGRPCProxy.Store(response.TTL != 0)
-		}
 		receiver = s.receivers[response.ID]
 		delete(s.receivers, response.ID)
 	case *etcdserverpb.WatchResponse:
 		if !response.Created || len(s.pendingWatches) == 0 {
 			return s.receivers[response.WatchId]
-		}
-		select {
-		case s.creationResponses <- response:
-		default:
 		}
 		if receiver, s.pendingWatches = s.pendingWatches[0], s.pendingWatches[1:]; !response.Canceled {
 			s.receivers[response.WatchId] = receiver

@@ -33,23 +33,15 @@ const (
 // watcher follows a range across endpoints, without gaps or repeats.
 type watcher struct {
 	key, rangeEnd []byte
-	// revision is the one up to which all changes were handled.
+	// revision is the one up to which all changes were handled. If it is negative, the watch starts at its creation.
 	revision int64
 	// observedRevision is the highest that a server has reported. The initial value of revision may be in the future.
 	observedRevision int64
 	// needsProgress requests a progress notice at every progressInterval, and looks for another link if it is late.
 	// Without it, the watch shares its stream, so handleEvents must not block.
 	needsProgress bool
-	// overlapsRevision requests revision again, because etcd sends no progress notice to a watch that starts in the future.
-	overlapsRevision bool
 	// waitsAtWatchLimit is for a cache, whose status shows that it is not current.
 	waitsAtWatchLimit bool
-	// verifier is set with needsProgress. It checks every stream except a first one on verifiedLink.
-	verifier     historyVerifier
-	verifiedLink *link
-	// nextResyncTime is the earliest readClock time at which runWatcher returns rpctypes.ErrCompacted again.
-	// Behind etcd's grpc-proxy, a lasting refusal takes that form.
-	nextResyncTime time.Duration
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
 }
@@ -57,12 +49,11 @@ type watcher struct {
 // Watch calls handleEvents with every change after revision to key, or to the range up to rangeEnd if that is not empty: in order,
 // once, and with whole revisions, also across failovers. About once a second it reports its progress with no events. It returns
 // the first error of handleEvents, the cause of ctx's end, rpctypes.ErrCompacted, ErrClusterChanged, or a server's refusal, as at its limit of watches.
+// With a negative revision, it starts at the revision at which a server first creates the watch.
 func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func(events []*mvccpb.Event, reachedRevision int64) error) error {
 	var handlerErr error
-	summary := &rangeSummary{}
-	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true, verifier: summary}
+	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true}
 	w.handleEvents = func(events []*mvccpb.Event) bool {
-		summary.recordEvents(events)
 		handlerErr = handleEvents(events, w.revision)
 		return handlerErr != nil
 	}
@@ -75,7 +66,7 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 // runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
 // Unless waitsAtWatchLimit, it also returns an error of outcome.IsWatchLimit.
 func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
-	// Without this, etcd keeps a stream open on a member that is cut off.
+	// Without this, a stream stays open on a replica that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
 	// As from etcd's client, this key tells a proxy that is being replaced that the watch will resume.
 	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
@@ -104,7 +95,6 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		})
 		followLink()
 		stopFollowingLink()
-		w.verifiedLink = nil
 		// Without progress notices, a stream may rightly get no response.
 		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
 		if !w.waitsAtWatchLimit && outcome.IsWatchLimit(err) {
@@ -112,19 +102,12 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		}
 		return err
 	})
-	if errors.Is(err, rpctypes.ErrCompacted) {
-		sleepUnlessDone(ctx, w.nextResyncTime-readClock())
-		w.nextResyncTime = readClock() + pollInterval
-	}
 	return cmp.Or(limitErr, err)
 }
 
 // openWatch requests the watch, and returns the function that receives its responses.
 func (w *watcher) openWatch(ctx context.Context, l *link, links *selector, responseSignal <-chan struct{}) (func() (*etcdserverpb.WatchResponse, error), error) {
-	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: w.revision + 1, ProgressNotify: true}
-	if w.overlapsRevision {
-		create.StartRevision--
-	}
+	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: max(w.revision+1, 0), ProgressNotify: true}
 	request := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}
 	if !w.needsProgress {
 		shared := l.openSubscription(ctx, streamKey{method: etcdserverpb.Watch_Watch_FullMethodName})
@@ -143,7 +126,7 @@ func (w *watcher) openWatch(ctx context.Context, l *link, links *selector, respo
 	return stream.Recv, nil
 }
 
-// detectRollback takes the revision at which a watch was created. Only a linearizable read tells a restored server from one that lags.
+// detectRollback takes the revision at which a watch was created. Only a linearizable read tells a rolled-back server from one that lags.
 func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision int64) error {
 	if !w.needsProgress || creationRevision >= w.observedRevision {
 		return nil
@@ -155,27 +138,7 @@ func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision 
 	return checkRevision(response.Header.Revision, w.observedRevision)
 }
 
-// detectChangedHistory detects a restore of etcd whose revision has caught up with w.revision.
-func (w *watcher) detectChangedHistory(ctx context.Context, l *link) error {
-	if w.verifier == nil || l == w.verifiedLink {
-		return nil
-	}
-	if isQuorate, err := l.detectQuorate(ctx); isQuorate || err != nil {
-		return err
-	}
-	err := w.verifier.verifyHistory(ctx, etcdserverpb.NewKVClient(l), w)
-	if hasStatus(err, rpctypes.ErrGRPCFutureRev) {
-		return errHistoryChanged
-	}
-	return err
-}
-
-// buildRangeRequest returns a read of the watched range at w.revision. Revision 1 is that of an empty store.
-func (w *watcher) buildRangeRequest() *etcdserverpb.RangeRequest {
-	return &etcdserverpb.RangeRequest{Key: []byte(cmp.Or(string(w.key), "\x00")), RangeEnd: w.rangeEnd, Revision: max(w.revision, 1)}
-}
-
-// checkRevision takes the revision of a linearizable read, and one that was observed before it. A restore of etcd can keep the cluster ID.
+// checkRevision takes the revision of a linearizable read, and one that was observed before it. A rollback of all disks keeps the cluster ID.
 func checkRevision(readRevision, observedRevision int64) error {
 	if readRevision < observedRevision {
 		return fmt.Errorf("%w: the revision has decreased from %d to %d", ErrClusterChanged, observedRevision, readRevision)
@@ -204,17 +167,9 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 			if err := w.detectRollback(ctx, l, response.GetHeader().GetRevision()); err != nil {
 				return err
 			}
-			if err := w.detectChangedHistory(ctx, l); err != nil {
-				return err
+			if w.revision < 0 {
+				w.revision = response.GetHeader().GetRevision()
 			}
-			w.verifiedLink = l
-		}
-		if w.verifier != nil && response.GetHeader().GetRevision() >= w.revision {
-			if err := w.verifier.recordBaseline(ctx, l, w); err != nil {
-				return err
-			}
-		}
-		if !isCreated {
 			isCreated = response.Created
 			continue
 		}

@@ -1,10 +1,6 @@
 package clients
 
 import (
-	"bytes"
-	"io"
-	"net/http"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -60,20 +56,11 @@ func TestClientsKeepLeaderThatMovedToAnotherLease(t *testing.T) {
 	f.requireLocked()
 }
 
-// etcd, like an earlier cluster version, does not report a moved key as a contender.
 func TestWaiterKeepsWaitingForPredecessorThatMoved(t *testing.T) {
 	t.Parallel()
-	endpoint := cluster.StartEtcd(t)
-	f := newLibraryFixture(t, endpoint)
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
 	key := string(testutil.RequireResult(callLock(f.ctx, f.stock, f.name, grantLease(t, f.stock)))(t).Key)
 	waitForLock := f.startLock(2)
-	// One watch follows the predecessor, one the waiter's own key, and one the key with the lock's name.
-	testutil.WaitUntil(t, "the waiter has found its predecessor", func() bool {
-		response, err := http.Get("http://" + strings.TrimPrefix(endpoint, "http://") + "/metrics")
-		testutil.RequireNoError(t, err)
-		defer response.Body.Close()
-		return bytes.Contains(testutil.RequireResult(io.ReadAll(response.Body))(t), []byte("etcd_debugging_mvcc_watcher_total 3"))
-	})
 	testutil.RequireResult(f.stock.Put(f.ctx, key, "moved", clientv3.WithLease(clientv3.LeaseID(grantLease(t, f.stock)))))(t)
 	time.Sleep(300 * time.Millisecond)
 	if guards := testutil.RequireResult(f.stock.Get(f.ctx, f.name))(t).Kvs; len(guards) > 0 {

@@ -74,10 +74,6 @@ func TestExamples(t *testing.T) {
 		}
 	})
 
-	t.Run("FencedWorkerOnEtcd", func(t *testing.T) {
-		expectExit(t, startExample(t, "fenced-worker", "-endpoints", cluster.StartEtcd(t)), 0, `.*counter=10 token=\d+`)
-	})
-
 	t.Run("LeaderElection", func(t *testing.T) {
 		first := startExample(t, "leader-election", "-name", "first", "-ttl", "3")
 		first.WaitForLog("first leads")

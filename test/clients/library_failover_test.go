@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -53,7 +52,7 @@ func TestLibraryRepeatsOnlyRefusedWrites(t *testing.T) {
 		// Release 5c152d4 quotes the cause.
 		status.Error(codes.ResourceExhausted, "quorate: the request was applied, but its response was dropped: etcdserver: too many requests"): false,
 	} {
-		listener, server, service := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), grpc.NewServer(), &failingKVServer{firstErr: firstErr}
+		listener, server, service := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), newProbedServer(), &failingKVServer{firstErr: firstErr}
 		etcdserverpb.RegisterKVServer(server, service)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)

@@ -35,6 +35,16 @@ func startFakeServer(t *testing.T, handleCall func(method string, stream grpc.Se
 	return listener.Addr().String()
 }
 
+// newProbedServer returns a server without services that identifies itself as Quorate.
+func newProbedServer() *grpc.Server {
+	return grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		if method, _ := grpc.MethodFromServerStream(stream); method != wire.ProbeMethod {
+			return status.Error(codes.Unimplemented, method)
+		}
+		return stream.SendMsg(&etcdserverpb.RangeResponse{})
+	}))
+}
+
 func TestInterruptedWriteDoesNotMatchCauseOfItsContext(t *testing.T) {
 	t.Parallel()
 	for _, cause := range []error{client.ErrLockLost, client.ErrClusterChanged} {

@@ -211,7 +211,7 @@ func requireRestoreIsDetected(t *testing.T, restoredRevision int64, timeout time
 	}
 	setRevision(100)
 	endpoint, restartServer := startRestartableServer(t, func() *grpc.Server {
-		server := grpc.NewServer()
+		server := newProbedServer()
 		etcdserverpb.RegisterKVServer(server, service)
 		etcdserverpb.RegisterWatchServer(server, service)
 		return server
@@ -263,11 +263,23 @@ func TestFutureWatchResumesWithoutReportingRestore(t *testing.T) {
 	service := &futureWatchServer{}
 	service.storeRevision.Store(1)
 	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
-		server := grpc.NewServer()
+		server := newProbedServer()
 		etcdserverpb.RegisterKVServer(server, service)
 		etcdserverpb.RegisterWatchServer(server, service)
 		return server
 	})
 	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}})
 	requireErrorIs(t, store.Watch(testutil.NewContext(t), "key", "", 100, func([]*mvccpb.Event, int64) error { return io.ErrClosedPipe }), io.ErrClosedPipe)
+}
+
+// forwardFunc relays the call of stream to the upstream server.
+type forwardFunc func(stream grpc.ServerStream) error
+
+// startRelay returns the endpoint of a relay to upstream that passes each call to handleCall.
+func startRelay(t *testing.T, upstream *clientv3.Client, handleCall func(string, grpc.ServerStream, forwardFunc) error) string {
+	intercept := func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, forward grpc.StreamHandler) error {
+		return handleCall(info.FullMethod, stream, func(stream grpc.ServerStream) error { return forward(service, stream) })
+	}
+	endpoint, _ := startRestartableServer(t, func() *grpc.Server { return newRelayServer(upstream, intercept) })
+	return endpoint
 }

@@ -66,7 +66,7 @@ func (s *laggingServer) Watch(stream etcdserverpb.Watch_WatchServer) error {
 
 func TestLaggingCacheIsNotCurrent(t *testing.T) {
 	t.Parallel()
-	listener, server, service := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), grpc.NewServer(), &laggingServer{}
+	listener, server, service := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), newProbedServer(), &laggingServer{}
 	etcdserverpb.RegisterKVServer(server, service)
 	etcdserverpb.RegisterWatchServer(server, service)
 	go func() { _ = server.Serve(listener) }()
@@ -130,5 +130,40 @@ func TestPasswordInUserFlagOverridesVariable(t *testing.T) {
 	put.Env = append(put.Env, "QUORATE_PASSWORD=other")
 	if output, err := put.CombinedOutput(); err != nil {
 		t.Fatalf("put gave %q and error %v", output, err)
+	}
+}
+
+// creationOnlyStream ends its call after the response that confirms the creation of a watch.
+type creationOnlyStream struct{ grpc.ServerStream }
+
+func (s creationOnlyStream) SendMsg(message any) error {
+	if err := s.ServerStream.SendMsg(message); err != nil {
+		return err
+	}
+	return io.EOF
+}
+
+func TestWatchFromNegativeRevisionResumesAtItsCreation(t *testing.T) {
+	t.Parallel()
+	stock := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	for _, revision := range []int64{-1, -2} {
+		testutil.RequireResult(stock.Put(t.Context(), "key", "before"))(t)
+		var streamCount atomic.Int64
+		endpoint := startRelay(t, stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+			if method != etcdserverpb.Watch_Watch_FullMethodName || streamCount.Add(1) > 1 {
+				return forwardCall(stream)
+			}
+			_ = forwardCall(creationOnlyStream{stream})
+			_, err := stock.Put(t.Context(), "key", "during the failover")
+			return err
+		})
+		store := openLibrary(t, client.Config{Endpoints: []string{endpoint}})
+		err := store.Watch(testutil.NewContext(t), "key", "", revision, func(events []*mvccpb.Event, _ int64) error {
+			if len(events) != 1 || string(events[0].Kv.Value) != "during the failover" {
+				t.Errorf("the watch after revision %d starts with %v, expected the missed put", revision, events)
+			}
+			return io.ErrClosedPipe
+		})
+		requireErrorIs(t, err, io.ErrClosedPipe)
 	}
 }

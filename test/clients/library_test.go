@@ -95,7 +95,7 @@ func (f libraryFixture) waitForCause(ctx context.Context, expected error) {
 func TestLibrary(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	for service, endpoints := range map[string][]string{"Replicas": c.GetEndpoints(), "Proxy": {c.StartProxy().ClientAddress}, "Etcd": {cluster.StartEtcd(t)}} {
+	for service, endpoints := range map[string][]string{"Replicas": c.GetEndpoints(), "Proxy": {c.StartProxy().ClientAddress}} {
 		for name, test := range map[string]func(*testing.T, libraryFixture){
 			"LosesNoIncrement":         testLibraryLosesNoIncrement,
 			"ExcludesStockMutex":       testLibraryExcludesStockMutex,
@@ -382,4 +382,16 @@ func TestLibraryLogsInWhenNeeded(t *testing.T) {
 	requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
 	_, err = openLibrary(t, client.Config{Endpoints: c.GetEndpoints(), Username: "worker", Password: "wrong"}).Lock(f.ctx, f.name)
 	requireErrorIs(t, err, rpctypes.ErrAuthFailed)
+}
+
+func TestLibraryRefusesEtcd(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.StartEtcd(t))
+	_, err := f.store.Lock(f.ctx, "job")
+	requireErrorIs(t, err, client.ErrUnsupportedServer)
+	_, err = f.store.NewCache(f.ctx, "config/")
+	requireErrorIs(t, err, client.ErrUnsupportedServer)
+	_, err = f.store.Put(f.ctx, "key", "")
+	requireErrorIs(t, err, client.ErrUnsupportedServer)
+	requireKeyCount(t, f.ctx, f.stock, "key", 0)
 }

@@ -22,7 +22,7 @@ func replaceByTryLock(t *testing.T, stock *clientv3.Client, name string, leaseID
 func TestLibraryExcludesTryLockAfterDeletionOfName(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	for service, endpoint := range map[string]string{"Replica": c.GetEndpoints()[0], "Etcd": cluster.StartEtcd(t)} {
+	for service, endpoint := range map[string]string{"Replica": c.GetEndpoints()[0]} {
 		for _, deletedKind := range []string{"Data", "Guard"} {
 			t.Run(deletedKind+"On"+service, func(t *testing.T) {
 				f := newLibraryFixture(t, endpoint)

@@ -34,16 +34,6 @@ func TestRemainingTTLIsNotOverstatedOnSlowDisk(t *testing.T) {
 	}
 }
 
-func TestKnownIssueShortSessionEndsBehindGRPCProxyOnSlowDisk(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	grantLease(t, c.NewClient())
-	endpoint := startGRPCProxy(t, c.GetEndpoints()[0])
-	defer delayReplicaFsync(t, c, "400ms")()
-	checkSessionLasts(t, endpoint, 3*time.Second)
-}
-
 func delayReplicaFsync(t *testing.T, c *cluster.Cluster, delay string) (stopTracer func()) {
 	strace, err := exec.LookPath("strace")
 	if err != nil {
