@@ -45,7 +45,7 @@ func TestRangeResponseDecodesWithoutAllocation(t *testing.T) {
 	if allocations := testing.AllocsPerRun(10, func() { err = response.DecodeRange(message) }); err != nil || allocations > 0 {
 		t.Fatalf("decoding returned %v after %g allocations", err, allocations)
 	}
-	expected := KeyValue{keyValue.Key, keyValue.Value, 2, 1 << 40, 3, -5}
+	expected := KeyValue{keyValue.Key, keyValue.Value, 2, 1 << 40, 3, -5, 0}
 	if response.Revision != 1<<41 || !reflect.DeepEqual(response.KeyValues, []KeyValue{expected, expected}) {
 		t.Fatalf("decoded %+v", response)
 	}

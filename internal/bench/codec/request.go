@@ -43,6 +43,11 @@ func AppendRange(buffer []byte, keys Range) []byte {
 	return buffer
 }
 
+// AppendCount appends a RangeRequest with count_only.
+func AppendCount(buffer []byte, keys Range) []byte {
+	return appendInteger(AppendRange(buffer, keys), 9, 1)
+}
+
 // AppendPut appends a PutRequest.
 func AppendPut(buffer, key, value []byte, leaseID int64) []byte {
 	buffer = appendBytes(appendBytes(buffer, 1, key), 2, value)
@@ -94,6 +99,12 @@ func AppendWatchCreate(buffer []byte, keys Range, startRevision, watchID int64) 
 	buffer, start := beginMessage(buffer, 1)
 	buffer = appendInteger(AppendRange(buffer, keys), 3, startRevision)
 	return endMessage(appendInteger(buffer, 7, watchID), start)
+}
+
+// AppendWatchCancel appends a WatchRequest that cancels the watch watchID.
+func AppendWatchCancel(buffer []byte, watchID int64) []byte {
+	buffer, start := beginMessage(buffer, 2)
+	return endMessage(appendInteger(buffer, 1, watchID), start)
 }
 
 // AppendLeaseGrant appends a LeaseGrantRequest that lets the server choose the ID.

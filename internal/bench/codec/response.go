@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/api/coordinationpb"
 )
 
 // ErrMalformed means that a response is not valid protobuf.
@@ -13,6 +15,8 @@ var ErrMalformed = errors.New("response is not valid protobuf")
 type KeyValue struct {
 	Key, Value                                    []byte
 	CreateRevision, ModRevision, Version, LeaseID int64
+	// ContenderState is set in the watch events of a lock's contender.
+	ContenderState int64
 }
 
 // Response holds the fields that the checks use of any unary response. Each
@@ -24,10 +28,14 @@ type Response struct {
 	// Succeeded and DeletedCount are set by DecodeTxn.
 	Succeeded    bool
 	DeletedCount int64
-	// LeaseID and TTLSeconds are set by DecodeLease.
-	LeaseID, TTLSeconds int64
-	// LockKey is set by DecodeLock.
+	// Count is that of the last range.
+	Count int64
+	// LeaseID, TTLSeconds and LossRevision are set by DecodeLease.
+	LeaseID, TTLSeconds, LossRevision int64
+	// LockKey is set by DecodeLock and DecodeAcquire.
 	LockKey []byte
+	// Token and ContenderState are set by DecodeAcquire, and the latter by DecodeRelease.
+	Token, ContenderState int64
 
 	// reader is a field so that passing it to a function value does not allocate.
 	reader fieldReader
@@ -63,6 +71,8 @@ func (r *Response) DecodeLease(message []byte) error {
 			r.LeaseID = field.integer
 		case 3:
 			r.TTLSeconds = field.integer
+		case coordinationpb.LossRevisionField:
+			r.LossRevision = field.integer
 		}
 	})
 }
@@ -89,9 +99,12 @@ func (r *Response) decodeFields(message []byte, readField func(*fieldReader)) er
 }
 
 func (r *Response) readRangeField(field *fieldReader) {
-	if field.number == 2 {
+	switch field.number {
+	case 2:
 		r.KeyValues = append(r.KeyValues, KeyValue{})
 		field.readKeyValue(&r.KeyValues[len(r.KeyValues)-1])
+	case 4:
+		r.Count = field.integer
 	}
 }
 
@@ -260,6 +273,8 @@ func (f *fieldReader) readKeyValue(keyValue *KeyValue) {
 			keyValue.Value = nested.bytes
 		case 6:
 			keyValue.LeaseID = nested.integer
+		case coordinationpb.ContenderStateField:
+			keyValue.ContenderState = nested.integer
 		}
 	}
 	f.inheritError(&nested)

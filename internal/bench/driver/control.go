@@ -23,6 +23,9 @@ import (
 // KeyPrefix starts every key that a workload writes.
 const KeyPrefix = "bench/"
 
+// ProbeKey is read to test a connection, and never written.
+const ProbeKey = KeyPrefix + "probe"
+
 const (
 	attemptTimeout = 10 * time.Second
 	// A loading transaction stays inside etcd's default limits of 128 operations and 1.5 MiB.

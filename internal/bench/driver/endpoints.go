@@ -131,7 +131,7 @@ func (r *Run) probeEndpoint(target *endpoint) {
 		probes.Go(func() {
 			ctx, cancel := context.WithTimeout(dialer.attachToken(r.ctx), attemptTimeout)
 			defer cancel()
-			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(KeyPrefix + "probe")}); err == nil {
+			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(ProbeKey)}); err == nil {
 				target.hasAnswered.Store(true)
 			}
 		})

@@ -45,6 +45,11 @@ func (s *Shard) NewLink(hostIndex int) *Link {
 	return s.NewLinkWithWindow(hostIndex, 0)
 }
 
+// NewWorkerLink is NewLink for one of a host's many connections, which workerIndex spreads over the endpoints.
+func (s *Shard) NewWorkerLink(hostIndex, workerIndex int) *Link {
+	return s.startLink(s.Run.getDialer(hostIndex), workerIndex, 0)
+}
+
 // NewLinkWithWindow is NewLink with the lean client's flow-control window per stream. Zero selects the default.
 func (s *Shard) NewLinkWithWindow(hostIndex, streamWindowBytes int) *Link {
 	return s.startLink(s.Run.getDialer(hostIndex), hostIndex, streamWindowBytes)

@@ -67,6 +67,8 @@ type Host struct {
 	TLSConfig *tls.Config
 	// Token, if set, replaces that of Options.User.
 	Token string
+	// User and Password are set if Token was issued for them.
+	User, Password string
 }
 
 // Observer runs during the measurement, at whose end ctx ends. Of result it may set only Servers. Its error is reported, but not counted.

@@ -14,6 +14,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"quorate/client"
 	"quorate/internal/transport/rpc"
 )
 
@@ -31,6 +32,15 @@ func (r *Run) NewHostClient(hostIndex int) (*clientv3.Client, error) {
 	bundle := etcdcredentials.NewPerRPCCredentialBundle()
 	bundle.UpdateAuthToken(dialer.credentials.Load().caller.Token)
 	return NewStockClient(dialer.endpoints.getResponsiveAddresses(), dialer.tlsConfig, grpc.WithPerRPCCredentials(bundle.PerRPCCredentials()))
+}
+
+// BuildPackageConfig returns the endpoints and the identity of NewHostClient, for package client.
+func (r *Run) BuildPackageConfig(hostIndex int) client.Config {
+	dialer := r.getDialer(hostIndex)
+	return client.Config{
+		Endpoints: dialer.endpoints.getResponsiveAddresses(), TLS: dialer.tlsConfig,
+		Username: dialer.user, Password: dialer.password,
+	}
 }
 
 // stockTransport sends already encoded messages through the connection of etcd's

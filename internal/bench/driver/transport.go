@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/bench/echo"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
@@ -52,6 +53,9 @@ const (
 	Watch
 	Lock
 	Unlock
+	Acquire
+	Release
+	ListContenders
 	// Echo is not an RPC: the server returns the bytes that it receives.
 	Echo
 	methodCount
@@ -69,6 +73,9 @@ var methodPaths = [methodCount]string{
 	Lock:           "/v3lockpb.Lock/Lock",
 	Echo:           "/echo",
 	Unlock:         "/v3lockpb.Lock/Unlock",
+	Acquire:        coordinationpb.Coordination_Acquire_FullMethodName,
+	Release:        coordinationpb.Coordination_Release_FullMethodName,
+	ListContenders: coordinationpb.Coordination_ListContenders_FullMethodName,
 }
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
@@ -91,6 +98,8 @@ type dialer struct {
 	options   *Options
 	tlsConfig *tls.Config
 	endpoints *endpointSet
+	// user and password are for a client that logs in by itself.
+	user, password string
 	// All dialers share dialPermits and batchPool, and those without a token of their own share credentials.
 	dialPermits chan struct{}
 	batchPool   *batchPool
@@ -106,6 +115,7 @@ type credentials struct {
 func (r *Run) createDialers() {
 	r.dialer = &dialer{
 		options: &r.Options, tlsConfig: r.Options.TLSConfig, endpoints: r.endpoints,
+		user: r.Options.User, password: r.Options.Password,
 		dialPermits: make(chan struct{}, maxConcurrentDials), batchPool: new(batchPool), credentials: new(atomic.Pointer[credentials]),
 	}
 	r.dialer.setToken("")
@@ -118,6 +128,8 @@ func (r *Run) createDialers() {
 		if host.Token != "" {
 			hostDialer.credentials = new(atomic.Pointer[credentials])
 			hostDialer.setToken(host.Token)
+			hostDialer.user = host.User
+			hostDialer.password = host.Password
 		}
 		r.hostDialers = append(r.hostDialers, &hostDialer)
 	}

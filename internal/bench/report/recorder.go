@@ -16,6 +16,8 @@ const (
 	Write
 	Lock
 	Renewal
+	// Handover is the time from the send of a lock's release until its next waiter has the grant.
+	Handover
 	// BulkWrite has the large transactions of the bulk workload, which are not in Write.
 	BulkWrite
 	Watch
@@ -31,7 +33,8 @@ const (
 )
 
 var latencyNames = [latencyCount]string{
-	"read", "write", "lock", "renewal", "bulk_write", "watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
+	"read", "write", "lock", "renewal", "handover", "bulk_write",
+	"watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
 }
 
 func (l Latency) String() string { return latencyNames[l] }

@@ -44,6 +44,8 @@ type Result struct {
 
 	// Burst is set by the burst workload.
 	Burst *BurstSchedule `json:"burst,omitempty"`
+	// Locks is set by the queued-locks workload, which has one process.
+	Locks *LockCosts `json:"locks,omitempty"`
 
 	// The next fields derive from those above.
 	RequestsPerSecond   float64  `json:"requests_per_second"`
@@ -163,7 +165,8 @@ func MergeResults(results []*Result) (*Result, error) {
 	first := results[0]
 	merged := &Result{
 		Workload: first.Workload, Topology: first.Topology, Arguments: first.Arguments,
-		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds, Burst: first.Burst,
+		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds,
+		Burst: first.Burst, Locks: first.Locks,
 	}
 	recorder := NewRecorder()
 	findings := &Findings{violations: map[Violation]int64{}, errorCounts: map[string]int64{}}

@@ -11,13 +11,13 @@ import (
 func (i *Interval) FormatProgress(lengthSeconds float64, outstandingCount int, violationCount int64) string {
 	var line strings.Builder
 	fmt.Fprintf(&line, "%5.0fs %8.0f req/s", i.EndSeconds, float64(i.Counters[Requests.String()])/lengthSeconds)
-	for _, counter := range []Counter{Deliveries, Offered, BulkBytes} {
+	for _, counter := range []Counter{Deliveries, Acquisitions, Offered, BulkBytes} {
 		if count := i.Counters[counter.String()]; count > 0 {
 			fmt.Fprintf(&line, " %8.0f %s/s", float64(count)/lengthSeconds, counter)
 		}
 	}
 	line.WriteString(" | p99 ms:")
-	for _, kind := range []Latency{Read, Write, Lock, BulkWrite, Watch, SendLag} {
+	for _, kind := range []Latency{Read, Write, Lock, Handover, BulkWrite, Watch, SendLag} {
 		if p99, hasSamples := i.P99[kind.String()]; hasSamples {
 			fmt.Fprintf(&line, " %s %.2f", kind, p99)
 		}
@@ -60,6 +60,9 @@ func (r *Result) FormatSummary() string {
 	fmt.Fprintf(&text, " longest write gap %.0f ms\n", r.WriteGapMilliseconds)
 	if r.Burst != nil {
 		r.SummarizeBurst().formatLines(&text)
+	}
+	if r.Locks != nil {
+		r.formatLockCosts(&text)
 	}
 	r.formatUsage(&text, "generator", r.Generators)
 	r.formatUsage(&text, "servers", r.Servers)

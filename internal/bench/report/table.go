@@ -18,10 +18,13 @@ type tableRow struct {
 	results          []*Result
 }
 
-var tableColumns = []struct {
+type tableColumn struct {
 	title    string
 	getValue func(*Result) float64
-}{
+}
+
+// requestColumns are the figures of a result without LockCosts.
+var requestColumns = []tableColumn{
 	{"requests/s", func(r *Result) float64 { return r.RequestsPerSecond }},
 	{"deliveries/s", func(r *Result) float64 { return r.DeliveriesPerSecond }},
 	{"read p99 ms", func(r *Result) float64 { return r.GetLatency(Read).P99 }},
@@ -29,6 +32,9 @@ var tableColumns = []struct {
 	{"lock p99 ms", func(r *Result) float64 { return r.GetLatency(Lock).P99 }},
 	{"watch p99 ms", func(r *Result) float64 { return r.GetLatency(Watch).P99 }},
 	{"server µs/request", func(r *Result) float64 { return r.ComputeCost(r.Servers).MicrosecondsPerRequest }},
+}
+
+var commonColumns = []tableColumn{
 	{"RSS MiB", func(r *Result) float64 { return r.ComputeCost(r.Servers).MaxResidentMiB }},
 	{"failed", func(r *Result) float64 {
 		return float64(r.GetCount(Errors) + r.GetCount(Refusals) + r.GetCount(Timeouts) + r.GetCount(Dropped))
@@ -68,9 +74,19 @@ func (t *Table) Format() string {
 			}
 		}
 	}
-	for _, column := range tableColumns {
-		addColumn(column.title, func(row *tableRow) string { return row.formatMedian(column.getValue) })
+	addFigures := func(columns []tableColumn, appliesTo func(*Result) bool) {
+		for _, column := range columns {
+			addColumn(column.title, func(row *tableRow) string {
+				if !appliesTo(row.results[0]) {
+					return "-"
+				}
+				return row.formatMedian(column.getValue)
+			})
+		}
 	}
+	addFigures(requestColumns, func(r *Result) bool { return r.Locks == nil })
+	addFigures(lockColumns, func(r *Result) bool { return r.Locks != nil })
+	addFigures(commonColumns, func(*Result) bool { return true })
 	addColumn("objective met", (*tableRow).formatObjective)
 
 	var text strings.Builder

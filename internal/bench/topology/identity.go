@@ -172,6 +172,8 @@ func (d *Deployment) fetchToken(ctx context.Context, auth pb.AuthClient, hostOff
 	if password != "" {
 		response, err := callWithRetries(ctx, auth.Authenticate, &pb.AuthenticateRequest{Name: d.formatUserName(hostOffset), Password: password})
 		host.Token = response.GetToken()
+		host.User = d.formatUserName(hostOffset)
+		host.Password = password
 		return err
 	}
 	if d.config.Kind != Aggregated && d.options.Client != driver.BatchClient {

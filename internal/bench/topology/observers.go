@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,12 +48,16 @@ func scrapeUsage(ctx context.Context, address string, tlsConfig *tls.Config) (re
 	var coveredDuration time.Duration
 	var scrapeErr error
 	for isRunning := true; isRunning; isRunning = clock.SleepUnlessDone(ctx, scrapeInterval) {
-		page, err := launcher.FetchPage(ctx, address, "/metrics", tlsConfig)
+		metrics, err := driver.ScrapeMetrics(ctx, address, tlsConfig)
 		if err != nil {
 			scrapeErr = err
 			continue
 		}
-		current := parseUsage(string(page))
+		current := report.ProcessUsage{
+			CPUSeconds:    metrics["process_cpu_seconds_total"],
+			ResidentBytes: int64(metrics["process_resident_memory_bytes"]),
+			SentBytes:     metrics["process_network_transmit_bytes_total"],
+		}
 		// The counter of a restarted replica decreases.
 		if !previousTime.IsZero() && current.CPUSeconds >= previous.CPUSeconds {
 			coveredDuration += time.Since(previousTime)
@@ -71,21 +73,6 @@ func scrapeUsage(ctx context.Context, address string, tlsConfig *tls.Config) (re
 	factor := float64(time.Since(startTime)) / float64(coveredDuration)
 	usage.CPUSeconds, usage.SentBytes = usage.CPUSeconds*factor, usage.SentBytes*factor
 	return usage, nil
-}
-
-func parseUsage(page string) (usage report.ProcessUsage) {
-	for line := range strings.Lines(page) {
-		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		switch value, _ := strconv.ParseFloat(text, 64); name {
-		case "process_cpu_seconds_total":
-			usage.CPUSeconds = value
-		case "process_resident_memory_bytes":
-			usage.ResidentBytes = int64(value)
-		case "process_network_transmit_bytes_total":
-			usage.SentBytes = value
-		}
-	}
-	return usage
 }
 
 type profileTarget struct {
