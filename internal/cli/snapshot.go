@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,6 +91,8 @@ type backupSummary struct {
 	Members         string `json:"members"`
 	LogTerm         uint64 `json:"log_term"`
 	LogIndex        uint64 `json:"log_index"`
+	// ClusterIDs ends with the source's own cluster, if the source names it.
+	ClusterIDs []string `json:"cluster_ids"`
 }
 
 func newSnapshotInspectCommand() *cobra.Command {
@@ -109,6 +113,7 @@ func newSnapshotInspectCommand() *cobra.Command {
 				KeyCount: store.GetSizes().KeyCount, DataBytes: store.GetSizes().LiveBytes,
 				IsAuthEnabled: machine.GetAuthState().IsEnabled, Members: peer.FormatSeeds(saved.Membership),
 				LogTerm: saved.Position.Term, LogIndex: saved.Position.Index,
+				ClusterIDs: formatIDs(machine.GetOrigin().AncestorIDs),
 			}
 			summary.LeaseCount, _ = machine.GetLeaseCounts()
 			if isJSON {
@@ -118,6 +123,7 @@ func newSnapshotInspectCommand() *cobra.Command {
 				"checksum  ok\nrevision  %d (compacted at %d)\nkeys      %d (%s)\nleases    %d\nauth      %v\nmembers   %s\nlog       term %d, index %d\n",
 				summary.Revision, summary.CompactRevision, summary.KeyCount, formatBytes(summary.DataBytes),
 				summary.LeaseCount, summary.IsAuthEnabled, quoteUnprintable([]byte(summary.Members)), summary.LogTerm, summary.LogIndex)
+			fmt.Fprintf(command.OutOrStdout(), "clusters  %s\n", cmp.Or(strings.Join(summary.ClusterIDs, ", "), "unknown"))
 			return nil
 		},
 	}
@@ -128,19 +134,25 @@ func newSnapshotInspectCommand() *cobra.Command {
 
 const restoreHelp = "Run this on ONE member, with every replica of the old cluster stopped. Then start all members with\n" +
 	"`quorate serve`, the others with empty data directories. The new cluster has a new ID, and its\n" +
-	"revisions start above all that were issued before, so no fencing token repeats."
+	"revisions start above all that were issued before, so no fencing token repeats. All locks end, and the\n" +
+	"cluster refuses new locks and leased keys until the former holders must have stopped."
 
 // restoreOptions holds the flags of the commands that start a new cluster from existing state.
 type restoreOptions struct {
 	target   backup.Target
 	cluster  []string
 	revision int64
+	// keepsLocks is that of backup.LockPolicy.
+	keepsLocks       bool
+	restoreDelay     time.Duration
+	formerClusterIDs []uint64
 }
 
 func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	options := &restoreOptions{}
 	addMemberFlags(command.Flags(), &options.target.Name, &options.target.DataDirectory, &options.cluster)
 	addRevisionFlag(command, &options.revision)
+	options.addSuccessionFlags(command)
 	return options
 }
 
@@ -159,25 +171,53 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	if err := o.target.Validate(); err != nil {
 		return err
 	}
+	if o.restoreDelay < 0 || o.restoreDelay > maxRestoreDelayFlag {
+		return fmt.Errorf("--%s is %v, expected 0s to %v", restoreDelayFlag, o.restoreDelay, maxRestoreDelayFlag)
+	}
 	machine, err := loadState()
 	if err != nil {
 		return err
 	}
-	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), KeyCount: machine.GetStore().GetSizes().KeyCount}
-	if result.Revision, err = backup.ResolveRevision(result.SourceRevision, o.revision, time.Now()); err != nil {
-		return err
-	}
-	identity, err := backup.RestoreState(command.Context(), machine, result.Revision, o.target)
+	store := machine.GetStore()
+	result := restoreResult{SourceRevision: store.GetRevision()}
+	revision, err := backup.ResolveRevision(result.SourceRevision, o.revision, time.Now())
 	if err != nil {
 		return err
 	}
-	if result.ClusterID = formatID(identity.ClusterID); isJSON {
+	machine.AddAncestors(o.formerClusterIDs...)
+	locks := o.chooseLockPolicy(command, machine)
+	identity, err := backup.RestoreState(command.Context(), machine, revision, locks, o.target)
+	if err != nil {
+		return err
+	}
+	result.ClusterID = formatID(identity.ClusterID)
+	result.KeyCount = store.GetSizes().KeyCount
+	result.Revision = store.GetRevision()
+	result.RestoreDelaySeconds = locks.RestoreDelay.Seconds()
+	result.AncestorIDs = formatIDs(machine.GetOrigin().AncestorIDs)
+	if isJSON {
 		return printJSON(command.OutOrStdout(), result)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n"+
-		"start every member with --cluster %s, the others with empty data directories\n",
-		result.KeyCount, result.SourceRevision, o.target.DataDirectory, result.ClusterID, result.Revision, peer.FormatSeeds(o.target.Seeds))
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n",
+		result.KeyCount, result.SourceRevision, o.target.DataDirectory, result.ClusterID, result.Revision)
+	if !locks.KeepsLocks {
+		fmt.Fprintf(output, "all locks have ended; new locks and leased keys are refused for the first %v\n", locks.RestoreDelay)
+	}
+	if len(result.AncestorIDs) > 0 {
+		fmt.Fprintf(output, "running proxies and packages follow from cluster %s\n", strings.Join(result.AncestorIDs, ", "))
+	} else if !locks.KeepsLocks {
+		fmt.Fprintln(output, "the source names no cluster: restart running proxies and packages, or restore with --former-cluster-id")
+	}
+	fmt.Fprintf(output, "start every member with --cluster %s, the others with empty data directories\n", peer.FormatSeeds(o.target.Seeds))
 	return nil
+}
+
+func formatIDs(ids []uint64) (texts []string) {
+	for _, id := range ids {
+		texts = append(texts, formatID(id))
+	}
+	return texts
 }
 
 type restoreResult struct {
@@ -185,6 +225,9 @@ type restoreResult struct {
 	KeyCount       int64  `json:"key_count"`
 	SourceRevision int64  `json:"source_revision"`
 	Revision       int64  `json:"revision"`
+
+	RestoreDelaySeconds float64  `json:"restore_delay_seconds"`
+	AncestorIDs         []string `json:"ancestor_cluster_ids"`
 }
 
 func newSnapshotRestoreCommand() *cobra.Command {
@@ -192,12 +235,19 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Use:   "restore FILE|DATA_DIRECTORY",
 		Short: "Start a new cluster from a backup, or from a surviving member's data directory",
 		Long:  "Start a new cluster from a backup, or from a surviving member's data directory.\n\n" + restoreHelp,
-		Args:  requireArguments(1, 1),
+		Args:  requireArguments(0, 1),
 	}
 	options, loadState := addRestoreFlags(command), addSourceFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
+	isEmpty := command.Flags().Bool("empty", false, "start without data, as the successor of --former-cluster-id")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *isEmpty == (len(arguments) == 1) || (*isEmpty && len(options.formerClusterIDs) == 0) {
+			return errors.New("expected either FILE|DATA_DIRECTORY, or --empty with --former-cluster-id")
+		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
+			if *isEmpty {
+				return fsm.New(), nil
+			}
 			_, machine, err := loadState(arguments[0])
 			return machine, err
 		})
@@ -215,8 +265,13 @@ func newImportCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	options, connection := addRestoreFlags(command), addConnectionFlags(command)
-	isPointInTime := command.Flags().Bool("point-in-time", false, "accept a copy that lacks the changes that the source makes during the import")
+	isPointInTime := command.Flags().Bool("point-in-time", false,
+		"accept a copy that lacks the changes that the source makes during the import; locks then end, as in a restore")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.keepsLocks = !*isPointInTime
+		if options.keepsLocks && command.Flags().Changed(restoreDelayFlag) {
+			return fmt.Errorf("--%s needs --point-in-time: a complete import keeps all locks", restoreDelayFlag)
+		}
 		return options.restoreState(command, connection.isJSON, func() (machine *fsm.Machine, err error) {
 			err = connection.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
 				importer := backup.Importer{

@@ -159,7 +159,8 @@ func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Snapshot, erro
 	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
 	select {
 	case state := <-captured:
-		return &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: state.capture.BuildBackupImage([]byte(rand.Text()))}, nil
+		image := state.capture.BuildBackupImage([]byte(rand.Text()), r.config.ClusterID)
+		return &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: image}, nil
 	case <-r.lifetime.Done():
 		return nil, ErrStopped
 	}

@@ -86,7 +86,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 		response, err := client.Txn(ctx).Then(clientv3.OpGet("saved"), clientv3.OpGet(ledgerKey), clientv3.OpGet("later")).Commit()
 		testutil.RequireNoError(t, err)
 		saved, ledgerCount := response.Responses[0].GetResponseRange().Kvs[0], response.Responses[1].GetResponseRange().Count
-		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || ledgerCount != 1 || response.Responses[2].GetResponseRange().Count != 0 {
+		if saved.CreateRevision <= highestToken || string(saved.Value) != "value" || saved.Lease != int64(lease.ID) || ledgerCount != 1 || response.Responses[2].GetResponseRange().Count != 0 {
 			t.Fatalf("restored state is %v, expected that of revision %d with the key %q", response, savedRevision, ledgerKey)
 		}
 		if slices.Contains(clusterIDs, response.Header.ClusterId) || response.Header.Revision <= highestToken || response.Header.Revision > time.Now().UnixMicro() {

@@ -36,7 +36,7 @@ func TestExportToEtcdKeepsKeysLeasesAuthAndTokenOrder(t *testing.T) {
 	highestToken := putValue(t, source, "later", "")
 	requireFailure(t, "--revision is 2", cluster.RunQuorate, "snapshot", "export", backupPath, snapshotPath, "--revision", "2")
 	requireFailure(t, "exists", cluster.RunQuorate, "snapshot", "export", backupPath, backupPath)
-	requireOutput(t, fmt.Sprint("wrote ", expected.Count, " keys"), cluster.RunQuorate, "snapshot", "export", backupPath, snapshotPath)
+	requireOutput(t, fmt.Sprint("wrote ", expected.Count, " keys"), cluster.RunQuorate, "snapshot", "export", backupPath, snapshotPath, "--keep-locks")
 
 	etcd := cluster.New(t, cluster.Options{ReplicaCount: 1})
 	member, peerURL := etcd.Replicas[0], "http://"+etcd.Replicas[0].PeerAddress

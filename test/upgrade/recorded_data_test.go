@@ -41,9 +41,9 @@ func newUserClient(t *testing.T, c *cluster.Cluster, user string, endpoints ...s
 }
 
 // describeState summarizes the keys, leases and permissions that a client sees.
-func describeState(t *testing.T, c *cluster.Cluster) string {
+func describeState(t *testing.T, c *cluster.Cluster, readOptions ...clientv3.OpOption) string {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
-	keys, digest := testutil.RequireResult(root.Get(ctx, "", clientv3.WithPrefix()))(t), sha256.New()
+	keys, digest := testutil.RequireResult(root.Get(ctx, "", append(readOptions, clientv3.WithPrefix())...))(t), sha256.New()
 	for _, stored := range keys.Kvs {
 		fmt.Fprintf(digest, "%d %d %d %d %d %d\n", stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Version, stored.Lease)
 	}
@@ -113,10 +113,12 @@ func checkRecordedData(t *testing.T, previous release) {
 	for source, name := range map[string]string{"backup": "snapshot", "snapshot": "snapshot", "log-only": "log-only"} {
 		t.Run("restore "+source, func(t *testing.T) {
 			c := cluster.New(t, cluster.Options{ReplicaCount: 1})
-			testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", filepath.Join(directory, source),
+			testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", filepath.Join(directory, source), "--revision", "999999",
 				"--name", c.Replicas[0].Name, "--data-dir", c.Replicas[0].DataDirectory, "--cluster", c.FormatSeeds()))(t)
 			c.StartAll()
-			if actual, expected := describeState(t, c), readExpected(name); !strings.HasPrefix(expected, actual) {
+			// Leased keys get their new revisions after the first one.
+			actual := describeState(t, c, clientv3.WithRev(1_000_000))
+			if expected := readExpected(name); !strings.HasPrefix(expected, actual) {
 				t.Fatalf("state is\n%sexpected, besides the history\n%s", actual, expected)
 			}
 		})

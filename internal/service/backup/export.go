@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
+	mathrand "math/rand/v2"
 	"os"
 	"slices"
 
@@ -27,23 +29,32 @@ import (
 // keysPerTransaction bounds the pages that bbolt holds in memory until a commit.
 const keysPerTransaction = 1000
 
-// ExportState writes machine's keys, leases, users and roles to path as a snapshot of etcd, which continues at revision with a compacted history.
-func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, path string) error {
+// ExportState writes machine's keys, leases, users and roles to path as a snapshot of etcd with a compacted history.
+// It returns the revision at which etcd continues, which is at least revision.
+// Unless keepsLocks is set, it ends the former locks as a restore does. etcd has no unrenewable leases, so each gets a new ID.
+func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, keepsLocks bool, path string) (int64, error) {
 	if err := checkRevision(machine.GetStore(), revision, false); err != nil {
-		return err
+		return 0, err
 	}
-	return writeAtomically(path, func(file *os.File) error {
+	if !keepsLocks {
+		machine.PrepareNewCluster(revision, []byte(rand.Text()))
+		machine.EndFormerLocks(0)
+		revision = machine.GetStore().GetRevision()
+	}
+	leaseIDs := assignLeaseIDs(machine, keepsLocks)
+	return revision, writeAtomically(path, func(file *os.File) error {
 		database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{NoSync: true})
 		if err != nil {
 			return err
 		}
-		err = errors.Join(exportKeys(ctx, database, machine), database.Update(func(transaction *bbolt.Tx) error {
+		err = errors.Join(exportKeys(ctx, database, machine, leaseIDs), database.Update(func(transaction *bbolt.Tx) error {
 			writer := &bucketWriter{transaction: transaction}
 			// etcd's revision is at least that of its last compaction.
 			writer.putValue("meta", []byte("scheduledCompactRev"), encodeRevisionKey(revision, 0))
 			writer.putValue("meta", []byte("finishedCompactRev"), encodeRevisionKey(revision, 0))
 			machine.VisitLeases(func(granted *lease.Lease) bool {
-				writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(granted.ID)), &leasepb.Lease{ID: granted.ID, TTL: granted.TTLSeconds})
+				exported := &leasepb.Lease{ID: leaseIDs[granted.ID], TTL: granted.TTLSeconds}
+				writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(exported.ID)), exported)
 				return true
 			})
 			exportAuth(writer, machine.GetAuthState())
@@ -59,6 +70,21 @@ func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, path
 		}
 		return err
 	})
+}
+
+// assignLeaseIDs maps the ID of each lease to its ID in etcd.
+func assignLeaseIDs(machine *fsm.Machine, keepsIDs bool) map[int64]int64 {
+	exportedIDs := map[int64]int64{}
+	nextID := mathrand.Int64N(1 << 62)
+	machine.VisitLeases(func(granted *lease.Lease) bool {
+		nextID++
+		exportedIDs[granted.ID] = nextID
+		if keepsIDs {
+			exportedIDs[granted.ID] = granted.ID
+		}
+		return true
+	})
+	return exportedIDs
 }
 
 // bucketWriter keeps its first error.
@@ -88,7 +114,7 @@ func encodeRevisionKey(revision int64, index uint64) []byte {
 }
 
 // exportKeys writes the keys in the bucket's order, which is that of their revisions, so that bbolt only appends.
-func exportKeys(ctx context.Context, database *bbolt.DB, machine *fsm.Machine) error {
+func exportKeys(ctx context.Context, database *bbolt.DB, machine *fsm.Machine, leaseIDs map[int64]int64) error {
 	store := machine.GetStore()
 	view, err := store.OpenView(store.GetRevision())
 	if err != nil {
@@ -114,6 +140,7 @@ func exportKeys(ctx context.Context, database *bbolt.DB, machine *fsm.Machine) e
 			writer := &bucketWriter{transaction: transaction, err: ctx.Err()}
 			for _, version := range chunk {
 				stored, _ := view.Get(version.key)
+				stored.Lease = leaseIDs[stored.Lease]
 				if version.revision != stored.ModRevision {
 					// etcd has no contender status, so an import derives it from this version. It is compacted, so no client of etcd can read it.
 					stored.ModRevision, stored.Version, stored.Lease, stored.Value = version.revision, stored.Version-1, kv.ParseContenderLease(stored.Key), nil

@@ -168,5 +168,12 @@ func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *
 		return nil, nil, err
 	}
 	machine := fsm.New()
-	return saved, machine, machine.Restore(saved.Image)
+	if err := machine.Restore(saved.Image); err != nil {
+		return nil, nil, err
+	}
+	// The data is intact without its identity. The caller can tell from the ancestors that it lacks one.
+	if identity, err := directory.LoadIdentity(); err == nil {
+		machine.AddAncestors(identity.ClusterID)
+	}
+	return saved, machine, nil
 }

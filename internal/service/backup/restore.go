@@ -83,7 +83,9 @@ func checkRevision(store *mvcc.Store, revision int64, hasHistory bool) error {
 
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
-func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (raft.Identity, error) {
+func RestoreState(
+	ctx context.Context, machine *fsm.Machine, revision int64, locks LockPolicy, target Target,
+) (raft.Identity, error) {
 	identity := peer.NewIdentity(target.Seeds, target.Name, uint32(fsm.NewestVersion))
 	if err := target.Validate(); err != nil {
 		return identity, err
@@ -93,6 +95,9 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 		return identity, err
 	}
 	machine.PrepareNewCluster(revision, []byte(rand.Text()))
+	if !locks.KeepsLocks {
+		machine.EndFormerLocks(locks.RestoreDelay)
+	}
 	restored := &snapshot.Snapshot{
 		Position:   raft.Position{Index: 1, Term: 1, LogTime: machine.GetLogTime()},
 		Membership: identity.Membership,

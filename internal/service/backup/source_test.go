@@ -34,7 +34,7 @@ func TestImportRefusesKeyWhoseLeaseIsMissing(t *testing.T) {
 
 func TestRestoreRefusesDirectoryOfDivergedReplica(t *testing.T) {
 	target := Target{Name: "n1", DataDirectory: filepath.Join(t.TempDir(), "data"), Seeds: raft.Membership{{Name: "n1", PeerAddress: "127.0.0.1:2380"}}}
-	testutil.RequireResult(RestoreState(t.Context(), fsm.New(), 2, target))(t)
+	testutil.RequireResult(RestoreState(t.Context(), fsm.New(), 2, LockPolicy{}, target))(t)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(target.DataDirectory, datadir.DivergenceMarkerName), nil, 0o600))
 	if _, _, err := LoadDataDirectory(target.DataDirectory, false); err == nil || !strings.Contains(err.Error(), "differed from the majority") {
 		t.Errorf("LoadDataDirectory returned %v, expected a refusal that names the divergence", err)

@@ -33,7 +33,9 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 
 // BuildBackupImage is BuildImage without compacted data, and without what would let the reader of a
 // backup act in the running cluster: the key that signs tokens, and the secrets of sessions.
-func (c *Capture) BuildBackupImage(unusedSigningKey []byte) kv.Image {
+// It lists clusterID, the running cluster, as an ancestor of any that is restored from it.
+func (c *Capture) BuildBackupImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
+	c.origin = c.origin.addAncestors(clusterID)
 	c.authState, c.sessions, c.sessionRuns = c.authState.ReplaceSigningKey(unusedSigningKey), nil, nil
 	return c.extendImage(c.store.BuildBackupImage())
 }

@@ -105,9 +105,10 @@ func (m *Machine) decodeRestoreState(data []byte) error {
 	return nil
 }
 
+// hashRestoreState omits the ancestors, which affect no command, so that a backup has the hash of its cluster.
 func (m *Machine) hashRestoreState() uint64 {
 	if m.GetVersion() < Version5 {
 		return 0
 	}
-	return xxh3.Hash(encodeRestoreState(m.maxHolderTTLSeconds, m.GetOrigin()))
+	return xxh3.Hash(encodeRestoreState(m.maxHolderTTLSeconds, &Origin{DelayEnd: m.GetOrigin().DelayEnd}))
 }

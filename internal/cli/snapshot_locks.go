@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/service/backup"
+	"quorate/internal/state/fsm"
+)
+
+const (
+	// maxListedCount limits each list of leases or keys that a command prints for the operator's decision.
+	maxListedCount   = 20
+	restoreDelayFlag = "restore-delay"
+	// maxRestoreDelayFlag catches a wrong unit, which no command could undo.
+	maxRestoreDelayFlag = 24 * time.Hour
+)
+
+// clusterIDFlag is a cluster ID in hexadecimal, as `quorate status` prints it.
+type clusterIDFlag uint64
+
+func (f *clusterIDFlag) Type() string { return "ID" }
+
+func (f *clusterIDFlag) String() string {
+	if *f == 0 {
+		return ""
+	}
+	return formatID(uint64(*f))
+}
+
+func (f *clusterIDFlag) Set(text string) error {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == 0 {
+		return fmt.Errorf("%q is no cluster ID, expected up to 16 hexadecimal digits", text)
+	}
+	*f = clusterIDFlag(id)
+	return nil
+}
+
+// addSuccessionFlags adds the flags that relate a new cluster to the former one.
+func (o *restoreOptions) addSuccessionFlags(command *cobra.Command) {
+	command.Flags().DurationVar(&o.restoreDelay, restoreDelayFlag, 0,
+		"refuse new locks and leased keys for this long after the start (default: the holders' longest TTL, 30s to 5m)")
+	command.Flags().Func("former-cluster-id", "also let the clients of the cluster with this `ID` follow; repeatable",
+		func(text string) error {
+			var id clusterIDFlag
+			err := id.Set(text)
+			o.formerClusterIDs = append(o.formerClusterIDs, uint64(id))
+			return err
+		})
+}
+
+// chooseLockPolicy also warns of the holders that may outlast the delay, and of clients that will not follow.
+func (o *restoreOptions) chooseLockPolicy(command *cobra.Command, machine *fsm.Machine) backup.LockPolicy {
+	if o.keepsLocks {
+		return backup.LockPolicy{KeepsLocks: true}
+	}
+	delay := o.restoreDelay
+	if !command.Flags().Changed(restoreDelayFlag) {
+		delay = backup.ChooseRestoreDelay(machine)
+	}
+	warnOfLongLeases(command.ErrOrStderr(), machine, delay)
+	return backup.LockPolicy{RestoreDelay: delay}
+}
+
+func warnOfLongLeases(output io.Writer, machine *fsm.Machine, delay time.Duration) {
+	if maxTTL := machine.FindMaxHolderTTL(); maxTTL > delay {
+		fmt.Fprintf(output, "warning: lock holders had TTLs of up to %v, above the delay of %v: stop those holders first\n",
+			maxTTL, delay)
+	}
+	leases := backup.ListLongLeases(machine, delay)
+	if len(leases) == 0 {
+		return
+	}
+	fmt.Fprintf(output, "warning: %d leases with keys have a TTL above %v; if one is a lock, stop its holder first:\n",
+		len(leases), delay)
+	for _, long := range leases[:min(len(leases), maxListedCount)] {
+		fmt.Fprintf(output, "  lease %x, TTL %d s, key %s\n", long.ID, long.TTLSeconds, quoteUnprintable(long.FirstKey))
+	}
+}

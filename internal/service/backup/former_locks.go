@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/kv"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/lease"
+)
+
+const (
+	// minRestoreDelay covers the usual TTLs of holders that started after the backup.
+	minRestoreDelay = 30 * time.Second
+	// maxRestoreDelay keeps one lease with a long TTL from prolonging every outage.
+	maxRestoreDelay = 5 * time.Minute
+)
+
+// ChooseRestoreDelay returns the time after which the leases of the former cluster's lock holders must have ended.
+func ChooseRestoreDelay(machine *fsm.Machine) time.Duration {
+	delay := min(max(machine.FindMaxHolderTTL(), minRestoreDelay), maxRestoreDelay)
+	// The holders of an earlier ancestor may also still run.
+	return max(delay, machine.GetRestoreDelay().Round(time.Second))
+}
+
+// LongLease is a lease whose owner may outlast the restore delay.
+type LongLease struct {
+	ID         int64
+	TTLSeconds int64
+	FirstKey   []byte
+}
+
+// ListLongLeases returns the leases that have keys and a TTL above delay, the longest first.
+func ListLongLeases(machine *fsm.Machine, delay time.Duration) (leases []LongLease) {
+	ttlSecondsByID := map[int64]int64{}
+	machine.VisitLeases(func(granted *lease.Lease) bool {
+		if time.Duration(granted.TTLSeconds)*time.Second > delay {
+			ttlSecondsByID[granted.ID] = granted.TTLSeconds
+		}
+		return true
+	})
+	machine.GetStore().Begin().Scan([]byte{0}, []byte{0}, func(stored kv.KeyValue) bool {
+		if ttlSeconds, isLong := ttlSecondsByID[stored.Lease]; isLong {
+			leases = append(leases, LongLease{stored.Lease, ttlSeconds, slices.Clone(stored.Key)})
+			delete(ttlSecondsByID, stored.Lease)
+		}
+		return len(ttlSecondsByID) > 0
+	})
+	slices.SortStableFunc(leases, func(left, right LongLease) int { return cmp.Compare(right.TTLSeconds, left.TTLSeconds) })
+	return leases
+}
+
+// LockPolicy says what happens to the locks and leases in the state that a new cluster starts from.
+type LockPolicy struct {
+	// KeepsLocks is right only for the final state of the former cluster, whose tokens are then still the current ones.
+	KeepsLocks bool
+	// RestoreDelay applies unless KeepsLocks is set.
+	RestoreDelay time.Duration
+}
