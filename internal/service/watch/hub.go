@@ -57,8 +57,6 @@ type Hub struct {
 	isStopped atomic.Bool
 	// changeCount counts the calls of NotifyChange.
 	changeCount atomic.Uint64
-	// grpcProxyConnections have requested a watch of grpcProxyLeaderKey.
-	grpcProxyConnections connectionSet
 
 	// storePages is shared by the readers of OpenStoreReader.
 	storePages *PageCache

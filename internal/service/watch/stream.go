@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -69,10 +68,8 @@ type stream struct {
 	needsProgress   bool
 	isHandingOver   bool
 	wasAuthorized   bool
-	// hasDelayedRefusal is set by delayFirstRefusal.
-	hasDelayedRefusal bool
-	// hadGRPCProxyOptions is the result of hasGRPCProxyOptions for the last answered create request.
-	hadGRPCProxyOptions bool
+	// isGRPCProxy is the result of isGRPCProxyRequest for the last answered create request.
+	isGRPCProxy bool
 	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
 	isVersion1Proxy bool
 }
@@ -312,7 +309,6 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 		// The shard may never reach a revision of a former cluster.
 		r.minPosition = 0
 	}
-	s.delayFirstRefusal(r)
 	s.answerRequests()
 }
 
@@ -389,13 +385,10 @@ func (r *request) checkAccess() error {
 }
 
 func (s *stream) answerCreate(r *request) {
-	if strings.HasSuffix(r.selector.Key, grpcProxyLeaderKey) {
-		s.shard.hub.grpcProxyConnections.addConnection(s.transport.GetConnectionID())
-	}
-	s.hadGRPCProxyOptions = s.hasGRPCProxyOptions(r)
+	s.isGRPCProxy = s.isGRPCProxyRequest(r)
 	s.replaceLateGrant(nil)
 	err := r.checkAccess()
-	if err == nil && r.startRevision >= endedWatchRevision && s.isGRPCProxy() {
+	if err == nil && r.startRevision >= endedWatchRevision && s.isGRPCProxy {
 		err = errResumedEndedWatch
 	}
 	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
@@ -417,7 +410,7 @@ func (s *stream) answerCreate(r *request) {
 	case s.wasAuthorized && isCredentialRefusal(err):
 		// A stream's metadata cannot change, so the client must open another one with a new token.
 		s.finishStream(ErrPermissionsChanged)
-	case s.isGRPCProxy():
+	case s.isGRPCProxy:
 		s.refuseAsCompacted(r, revision, err)
 	default:
 		s.sendControl(revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})

@@ -24,6 +24,7 @@ const (
 	HeaderStatus
 	HeaderMessage
 	HeaderStatusDetails
+	HeaderUserAgent
 	// HeaderMethod and the following kinds are pseudo-headers.
 	HeaderMethod
 	HeaderScheme
@@ -113,7 +114,9 @@ func ClassifyHeader(name string) HeaderKind {
 		return HeaderMessage
 	case "grpc-status-details-bin":
 		return HeaderStatusDetails
-	case "te", "user-agent", "grpc-accept-encoding", "accept-encoding", "grpc-message-type":
+	case "user-agent":
+		return HeaderUserAgent
+	case "te", "grpc-accept-encoding", "accept-encoding", "grpc-message-type":
 		return HeaderIgnored
 	}
 	if strings.HasPrefix(name, ":") {

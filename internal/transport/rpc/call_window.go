@@ -58,7 +58,7 @@ type callWindow struct {
 // usesCCore recognizes the gRPC library of Python, Ruby, PHP and C++. At a stream limit it fails calls, hangs or spins (journal/stream-limit-breaks-grpcio.md).
 func usesCCore(headers *http2.HeaderList) bool {
 	return slices.ContainsFunc(headers.Entries, func(entry http2.HeaderEntry) bool {
-		return entry.Field.Name == "user-agent" && strings.Contains(entry.Field.Value, "grpc-c/")
+		return entry.Field.Kind == http2.HeaderUserAgent && strings.Contains(entry.Field.Value, "grpc-c/")
 	})
 }
 

@@ -122,6 +122,8 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 			s.metadata = append(s.metadata, field)
 		case http2.HeaderAuthority:
 			s.authority = field.Value
+		case http2.HeaderUserAgent:
+			s.userAgent = field.Value
 		case http2.HeaderMethod:
 			method = field.Value
 		case http2.HeaderPath:

@@ -106,8 +106,11 @@ func (s *stream) GetMetadata(key string) string {
 			return field.Value
 		}
 	}
-	if key == AuthorityKey {
+	switch key {
+	case AuthorityKey:
 		return s.authority
+	case UserAgentKey:
+		return s.userAgent
 	}
 	return ""
 }

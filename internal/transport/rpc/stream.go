@@ -29,6 +29,9 @@ type (
 // AuthorityKey makes CallInfo.GetMetadata return the address that a gRPC client dialed.
 const AuthorityKey = ":authority"
 
+// UserAgentKey makes CallInfo.GetMetadata return the name of a gRPC client's library.
+const UserAgentKey = "user-agent"
+
 // CallInfo describes a call that a server received. Its methods are safe for concurrent use.
 type CallInfo interface {
 	// GetMetadata returns the first value of the lower-case metadata key, or "".

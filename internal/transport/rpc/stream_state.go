@@ -22,6 +22,7 @@ type stream struct {
 	deadline    time.Duration
 	metadata    []*http2.HeaderField
 	authority   string
+	userAgent   string
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 
