@@ -61,7 +61,10 @@ func newMemberCommand() *cobra.Command {
 			return admin.moveLeader(ctx, member.ID)
 		}))
 	addSubcommand("update MEMBER HOST:PEERPORT", "Change the peer address of a member", bindMember(updateMember))
-	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member", replaceMember)
+	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member",
+		func(ctx context.Context, admin *memberAdmin, arguments []string) error {
+			return replaceMember(ctx, admin, arguments[0], netaddr.StripScheme(arguments[1]), isLearnerOnly)
+		}).Flags().BoolVar(&isLearnerOnly, "learner", false, "MEMBER is a learner, so a repetition of the completed command succeeds")
 	return root
 }
 
@@ -88,20 +91,23 @@ func updateMember(ctx context.Context, admin *memberAdmin, member *pb.Member, ar
 }
 
 // replaceMember removes the old member last, so that no step lowers the number of failures tolerated.
-func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) error {
-	reference, address := arguments[0], netaddr.StripScheme(arguments[1])
+func replaceMember(ctx context.Context, admin *memberAdmin, reference, address string, isLearnerExpected bool) error {
 	old, err := admin.findMember(ctx, reference)
 	if err != nil {
 		return err
 	}
+	if isLearnerExpected && !old.IsLearner {
+		return fmt.Errorf("--learner is set, but member %s is a voter", describeMember(old))
+	}
 	// After the last step, the old member's name is that of the new one.
 	if getFirstAddress(old.PeerURLs) == address {
+		// The membership does not record the role of a predecessor that has been removed.
+		if old.IsLearner && !isLearnerExpected {
+			return fmt.Errorf("member %s already has the peer address %s, but is a learner: "+
+				"if it replaces a voter, run `quorate member promote %[2]s`; otherwise pass --learner", describeMember(old), address)
+		}
 		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
 			describeMember(old), address)
-		// The membership does not record the role of a predecessor that the operator has removed.
-		if old.IsLearner {
-			fmt.Fprintf(admin.progress, "that member is a learner; if it replaces a voter, run `quorate member promote %s`\n", address)
-		}
 		return nil
 	}
 	name := describeMember(old)

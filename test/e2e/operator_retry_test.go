@@ -148,7 +148,7 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 	for range 2 {
 		replacement := c.AddReplica(old.Name)
 		for range 2 {
-			requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
+			requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", "--learner", old.Name, replacement.PeerAddress)
 			requireLearners(t, c, replacement.PeerAddress)
 		}
 	}
@@ -156,16 +156,14 @@ func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
 	c.StartAll()
 }
 
-func TestReplaceWithoutPredecessorNamesPromotionOfLearner(t *testing.T) {
+func TestReplaceWithoutPredecessorFailsWhileReplacementIsLearner(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	learner := c.AddReplica("replacement")
 	requireOutput(t, learner.PeerAddress, c.RunQuorate, "member", "add", "--learner", learner.Name, learner.PeerAddress)
-	command := cluster.NewProcess(t, "replace", slices.Concat([]string{"member", "replace", learner.Name, learner.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()...))...)
-	command.Start()
-	if command.WaitForExit(); !strings.Contains(command.ReadLog(), "quorate member promote "+learner.PeerAddress) {
-		t.Fatalf("the output is %q, expected the command that promotes the learner", command.ReadLog())
-	}
+	requireFailure(t, "quorate member promote "+learner.PeerAddress, c.RunQuorate, "member", "replace", learner.Name, learner.PeerAddress)
+	requireFailure(t, "is a voter", c.RunQuorate, "member", "replace", "--learner", "n1", learner.PeerAddress)
+	requireLearners(t, c, learner.PeerAddress)
 }
 
 // Until a member has started, the cluster stores only a hash of its name.
