@@ -19,6 +19,28 @@ import (
 
 func TestStoredResponseIsNotRepeatedWithoutCredentials(t *testing.T) {
 	t.Parallel()
+	key := []byte("key")
+	put := &pb.PutRequest{Key: key, PrevKv: true}
+	putOperation := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
+	deletion := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, PrevKv: true}}}
+	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+	buildConditionalWrite := func(result pb.Compare_CompareResult, write *pb.RequestOp) *pb.TxnRequest {
+		compare := &pb.Compare{Key: key, Target: pb.Compare_CREATE, Result: result}
+		return &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: []*pb.RequestOp{write}, Failure: []*pb.RequestOp{read}}
+	}
+	t.Run("put", func(t *testing.T) { checkStoredResponse(t, batchrpc.KindPut, put) })
+	for name, request := range map[string]*pb.TxnRequest{
+		"failed try-lock":           buildConditionalWrite(pb.Compare_EQUAL, putOperation),
+		"conditional put":           buildConditionalWrite(pb.Compare_GREATER, putOperation),
+		"failed conditional delete": buildConditionalWrite(pb.Compare_EQUAL, deletion),
+		"conditional delete":        buildConditionalWrite(pb.Compare_GREATER, deletion),
+	} {
+		t.Run(name, func(t *testing.T) { checkStoredResponse(t, batchrpc.KindTxn, request) })
+	}
+}
+
+// checkStoredResponse repeats a write whose response has the value of "key", as its own user and as others.
+func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Message) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, ctx := c.NewClient(), testutil.NewContext(t)
 	testutil.RequireResult(client.Put(ctx, "key", "confidential"))(t)
@@ -36,21 +58,21 @@ func TestStoredResponseIsNotRepeatedWithoutCredentials(t *testing.T) {
 		return response
 	}
 	registration := exchangeMessage(token, []byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: 7}).Encode())
-	header := wire.AppendWriteNumber([]byte{byte(batchrpc.KindPut), 0}, wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: 7})
-	put := testutil.RequireResult(proto.Marshal(&pb.PutRequest{Key: []byte("key"), PrevKv: true}))(t)
-	if response := exchangeMessage(token, header, put); !bytes.Contains(response, []byte("confidential")) {
+	header := wire.AppendWriteNumber([]byte{byte(writeKind), 0}, wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: 7})
+	body := testutil.RequireResult(proto.Marshal(request))(t)
+	if response := exchangeMessage(token, header, body); !bytes.Contains(response, []byte("confidential")) {
 		t.Fatalf("the response of the write is %q, expected the previous value", response)
 	}
-	if response := exchangeMessage("", header, put); bytes.Contains(response, []byte("confidential")) {
+	if response := exchangeMessage("", header, body); bytes.Contains(response, []byte("confidential")) {
 		t.Error("a repetition of the write's number without a token returned the stored value")
 	}
 	rootCtx := metadata.AppendToOutgoingContext(ctx, "token", token)
 	testutil.RequireResult(client.UserAdd(rootCtx, "other", "password"))(t)
 	otherToken := testutil.RequireResult(client.Authenticate(ctx, "other", "password"))(t).Token
-	for _, kind := range []batchrpc.Kind{batchrpc.KindPut, batchrpc.KindNoOp} {
+	for _, kind := range []batchrpc.Kind{writeKind, batchrpc.KindNoOp} {
 		header[0] = byte(kind)
 		for token, expected := range map[string]string{"": "the request was applied", otherToken: "the request was applied", token: "confidential"} {
-			if response := exchangeMessage(token, header, put); !bytes.Contains(response, []byte(expected)) {
+			if response := exchangeMessage(token, header, body); !bytes.Contains(response, []byte(expected)) {
 				t.Errorf("a repetition of kind %d with token %q returned %q, expected %q", kind, token, response, expected)
 			}
 		}

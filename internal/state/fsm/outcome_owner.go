@@ -14,7 +14,11 @@ const ownedOutcomeMarker = 0xfe
 //
 //	ownedOutcomeMarker | length, user name
 func (m *Machine) appendOutcomeOwner(buffer []byte, c *command, result *Result) []byte {
-	if len(c.name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(c.kind, result.Response)) {
+	responseKind := c.kind
+	if c.condition.kind != 0 {
+		responseKind = KindTxn
+	}
+	if len(c.name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
 		return buffer
 	}
 	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.name)
