@@ -19,7 +19,7 @@ type rangeScan struct {
 	request wire.RangeRequest
 	// limit is request.Limit, or math.MaxInt64 for none.
 	limit int64
-	// stopsAtLimit is true if only the first limit+1 matches can affect the result.
+	// stopsAtLimit is true if the result is in key order, so that only the first limit+1 matches affect it.
 	stopsAtLimit bool
 	visitedCount int64
 	matchCount   int64
@@ -72,8 +72,7 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 	if scan.limit <= 0 {
 		scan.limit = math.MaxInt64
 	}
-	// With sort order NONE and no filter, etcd applies the limit in key order, and then sorts by the target.
-	scan.stopsAtLimit = request.IsKeyOrder() || (request.SortOrder == pb.RangeRequest_NONE && !request.HasRevisionFilters())
+	scan.stopsAtLimit = request.IsKeyOrder()
 	if !request.IsCountOnly {
 		e.scanKeys(source, request.Key, request.End, (*executor).visitRangeKey)
 	}
@@ -106,14 +105,8 @@ func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 }
 
 func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyValue) {
-	if request.Selection == wire.SelectContenderKeys {
+	if request.IsKeysOnly || request.Selection == wire.SelectContenderKeys {
 		keyValue.Value = nil
-	} else if request.IsKeysOnly {
-		keyValue.Value = nil
-		// etcd 3.7 answers from its index, which has no lease, unless it sorts by value.
-		if request.SortTarget != pb.RangeRequest_VALUE {
-			keyValue.Lease = 0
-		}
 	}
 	if request.Selection == wire.SelectAllKeys {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
