@@ -39,7 +39,7 @@ func normalizeCompares(request *pb.TxnRequest) {
 		numbers := map[pb.Compare_CompareTarget]int64{
 			pb.Compare_VERSION: c.GetVersion(), pb.Compare_CREATE: c.GetCreateRevision(), pb.Compare_MOD: c.GetModRevision(), pb.Compare_LEASE: c.GetLease(),
 		}
-		request.Compare[index] = buildCompare(Compare{c.Key, c.RangeEnd, c.Result, c.Target, c.GetValue(), numbers[c.Target]})
+		request.Compare[index] = buildCompare(Compare{Key: c.Key, End: c.RangeEnd, Result: c.Result, Target: c.Target, Value: c.GetValue(), Number: numbers[c.Target]})
 	}
 	for _, operation := range slices.Concat(request.GetSuccess(), request.GetFailure()) {
 		normalizeCompares(operation.GetRequestTxn())

@@ -22,6 +22,8 @@ type Compare struct {
 	// Value and Number hold the operand. Both are zero unless the operand's field matches Target.
 	Value  []byte
 	Number int64
+	// hasOperandOfOtherTarget means that the request has a nonzero operand in the field of another target.
+	hasOperandOfOtherTarget bool
 }
 
 func (c *Compare) decodeFields(message []byte) error {
@@ -39,22 +41,22 @@ func (c *Compare) decodeFields(message []byte) error {
 		case 3<<3 | BytesType:
 			c.Key = reader.Bytes
 		case 4<<3 | VarintType, 5<<3 | VarintType, 6<<3 | VarintType, 8<<3 | VarintType:
-			operandField, c.Number = reader.Tag>>3, int64(reader.Varint)
+			operandField, c.Number, c.Value = reader.Tag>>3, int64(reader.Varint), nil
 		case 7<<3 | BytesType:
-			operandField, c.Value = reader.Tag>>3, reader.Bytes
+			operandField, c.Number, c.Value = reader.Tag>>3, 0, reader.Bytes
 		case 64<<3 | BytesType:
 			c.End = reader.Bytes
 		}
 	}
 	if operandField != firstOperandField+uint64(c.Target) {
+		c.hasOperandOfOtherTarget = operandField != 0 && (c.Number != 0 || len(c.Value) > 0)
 		c.Value, c.Number = nil, 0
 	}
 	return reader.GetError()
 }
 
 // CompareUnchangedSince is a result of a compare of one key's mod_revision. In a write, it holds if the key was neither written nor deleted
-// after that revision, and fails the transaction as compacted if the history cannot tell. Elsewhere it always holds, as does
-// every unknown result: in a read, before cluster version 4, and in etcd.
+// after that revision, and fails the transaction as compacted if the history cannot tell. CheckCompares refuses it elsewhere.
 const CompareUnchangedSince pb.Compare_CompareResult = 20841
 
 // OperationKind is the field number of an operation in both RequestOp and ResponseOp.
@@ -151,7 +153,7 @@ type TxnRequest struct {
 }
 
 // Decode replaces t with the content of message. It returns etcd's error for a request
-// that is invalid in every state, except for what CheckDuplicateKeys finds.
+// that is invalid in every state, except for what CheckCompares and CheckDuplicateKeys find.
 func (t *TxnRequest) Decode(message []byte) error {
 	return t.decodeWith(txnDecoder{}, message)
 }

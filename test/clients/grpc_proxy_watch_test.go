@@ -5,19 +5,16 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -46,21 +43,18 @@ func TestWatchesBehindGRPCProxyEndAfterLossOfAccess(t *testing.T) {
 			root, endpoint := logInUser(t, c, "root"), startGRPCProxy(t, upstream)
 			stockWatch := logInUser(t, c, "worker", endpoint).Watch(ctx, "jobs/stock", clientv3.WithCreatedNotify())
 			<-stockWatch
-			store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, Username: "root", Password: "root"})
-			cache := testutil.RequireResult(store.NewCache(ctx, "jobs/"))(t)
-			watchResult, firstEvent := startPackageWatch(ctx, store, "jobs/a")
-			updateCache := func() {
+			proxiedRoot := logInUser(t, c, "root", endpoint)
+			putAndWatch := func() clientv3.WatchChan {
 				revision := testutil.RequireResult(root.Put(ctx, "jobs/a", ""))(t).Header.Revision
-				testutil.WaitUntil(t, "the cache has the write", func() bool { return cache.GetStatus().Revision >= revision })
+				return proxiedRoot.Watch(ctx, "jobs/a", clientv3.WithRev(revision))
 			}
-			updateCache()
-			<-firstEvent
+			rootWatch := putAndWatch()
+			testutil.RequireNoError(t, new(<-rootWatch).Err())
 			testutil.RequireResult(revokeAccess(c, root))(t)
 			requireErrorIs(t, new(<-stockWatch).Err(), rpctypes.ErrCompacted)
-			requireErrorIs(t, <-watchResult, rpctypes.ErrCompacted)
-			// The cache can get the first write by its listing.
-			updateCache()
-			updateCache()
+			requireErrorIs(t, new(<-rootWatch).Err(), rpctypes.ErrCompacted)
+			proxiedRoot = logInUser(t, c, "root", endpoint)
+			testutil.WaitUntil(t, "a new watch delivers its event", func() bool { return len((<-putAndWatch()).Events) > 0 })
 		})
 	}
 }
@@ -126,72 +120,51 @@ func TestWatchBehindGRPCProxyDoesNotJoinEndedWatch(t *testing.T) {
 	}
 }
 
-// startPackageWatch watches key after revision 1. firstEvent is closed at the first event, or at the end of the watch.
-func startPackageWatch(ctx context.Context, store *client.Client, key string) (result chan error, firstEvent chan struct{}) {
-	result, firstEvent = make(chan error, 1), make(chan struct{})
-	reportEvent := sync.OnceFunc(func() { close(firstEvent) })
-	go func() {
-		defer reportEvent()
-		result <- store.Watch(ctx, key, "", 1, func(events []*mvccpb.Event, _ int64) error {
-			if len(events) > 0 {
-				reportEvent()
-			}
-			return nil
-		})
-	}()
-	return result, firstEvent
-}
-
-// After a reconnection, a resumed watch of grpc-proxy can precede its watch of __lostleader.
-func TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy(t *testing.T) {
+// A server must recognize the first watch of a connection: grpc-proxy sends its watch of __lostleader to only one of its endpoints.
+func TestRefusalIsCompactionOnlyForGRPCProxy(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	enableAuth(t, c.NewClient())
 	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: 7, PrevKv: true, ProgressNotify: true}
-	cluster.WaitUntil(t, "the watch of __lostleader has arrived within the delay of the refusal", func() error {
-		connection := openReplicaConnection(t, c)
-		stream := sendWatchCreation(t, connection, creation)
-		time.Sleep(100 * time.Millisecond)
-		sendWatchCreation(t, connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
-		if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
-			return fmt.Errorf("the first response is %v", response)
-		}
-		if response := testutil.RequireResult(stream.Recv())(t); !response.Canceled || response.CompactRevision != creation.StartRevision {
-			t.Fatalf("the second response is %v, expected a cancellation with compact_revision %d", response, creation.StartRevision)
-		}
-		return nil
-	})
-	if response := testutil.RequireResult(sendWatchCreation(t, openReplicaConnection(t, c), creation).Recv())(t); !response.Canceled || response.CompactRevision != 0 {
-		t.Fatalf("the response on another connection is %v, expected a refusal", response)
+	stream := sendWatchCreation(t, openReplicaConnection(t, c, ""), creation)
+	if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
+		t.Fatalf("the first response is %v, expected a creation", response)
+	}
+	if response := testutil.RequireResult(stream.Recv())(t); !response.Canceled || response.CompactRevision != creation.StartRevision {
+		t.Fatalf("the second response is %v, expected a cancellation with compact_revision %d", response, creation.StartRevision)
+	}
+	stream = sendWatchCreation(t, openReplicaConnection(t, c, otherUserAgent), creation)
+	if response := testutil.RequireResult(stream.Recv())(t); !response.Canceled || response.CompactRevision != 0 {
+		t.Fatalf("the response to another client is %v, expected a refusal", response)
 	}
 }
 
-func TestCompactionResponseWaitsForIdentificationOfGRPCProxy(t *testing.T) {
+func TestCompactionResponseHasHighestRevisionOnlyForGRPCProxy(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
 	stock := c.NewClient()
 	revision := testutil.RequireResult(stock.Put(ctx, "jobs/a", ""))(t).Header.Revision
 	testutil.RequireResult(stock.Compact(ctx, revision))(t)
 	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: revision - 1, PrevKv: true, ProgressNotify: true}
-	checkCompaction := func(stream etcdserverpb.Watch_WatchClient, headerRevision int64) error {
+	for userAgent, expectedRevision := range map[string]int64{"": math.MaxInt64 - 1, otherUserAgent: 0} {
+		stream := sendWatchCreation(t, openReplicaConnection(t, c, userAgent), creation)
 		testutil.RequireResult(stream.Recv())(t)
-		if response := testutil.RequireResult(stream.Recv())(t); response.CompactRevision != revision || response.Header.Revision != headerRevision {
-			return fmt.Errorf("the second response is %v, expected compact_revision %d and header revision %d", response, revision, headerRevision)
+		response := testutil.RequireResult(stream.Recv())(t)
+		if response.CompactRevision != revision || response.Header.Revision != expectedRevision {
+			t.Errorf("the second response is %v, expected compact_revision %d and header revision %d", response, revision, expectedRevision)
 		}
-		return nil
 	}
-	cluster.WaitUntil(t, "the watch of __lostleader has arrived within the delay of the compaction response", func() error {
-		connection := openReplicaConnection(t, c)
-		stream := sendWatchCreation(t, connection, creation)
-		time.Sleep(100 * time.Millisecond)
-		sendWatchCreation(t, connection, &etcdserverpb.WatchCreateRequest{Key: []byte("__lostleader")})
-		return checkCompaction(stream, math.MaxInt64-1)
-	})
-	testutil.RequireNoError(t, checkCompaction(sendWatchCreation(t, openReplicaConnection(t, c), creation), 0))
 }
 
-func openReplicaConnection(t *testing.T, c *cluster.Cluster) *grpc.ClientConn {
-	connection := testutil.RequireResult(grpc.NewClient(c.GetEndpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+const otherUserAgent = "grpc-java-netty/1.70.0"
+
+// openReplicaConnection returns a connection whose user agent starts with userAgent, or is that of grpc-go if it is empty.
+func openReplicaConnection(t *testing.T, c *cluster.Cluster, userAgent string) *grpc.ClientConn {
+	options := []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
+	if userAgent != "" {
+		options = append(options, grpc.WithUserAgent(userAgent))
+	}
+	connection := testutil.RequireResult(grpc.NewClient(c.GetEndpoints()[0], options...))(t)
 	t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -209,31 +182,16 @@ func TestKnownIssueGRPCProxyDropsRefusalOfEtcd(t *testing.T) {
 	enableAuth(t, c.NewClient(etcdAddress))
 	endpoint := startGRPCProxy(t, etcdAddress)
 	<-logInUser(t, c, "worker", endpoint).Watch(ctx, "jobs/a", clientv3.WithCreatedNotify())
-	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, Username: "root", Password: "root"})
+	store := logInUser(t, c, "root", endpoint)
 	testutil.RequireResult(store.Put(ctx, "other", ""))(t)
-	_, firstEvent := startPackageWatch(ctx, store, "other")
 	select {
-	case <-firstEvent:
+	case <-store.Watch(ctx, "other", clientv3.WithRev(2)):
 	case <-time.After(5 * time.Second):
 		t.Fatal("the watch has neither delivered its event nor ended after 5 s")
 	}
 }
 
-// grpc-proxy drops progress requests, so only the periodic notices advance an idle cache.
-func TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	f := newLibraryFixture(t, startGRPCProxy(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()[0]))
-	cache := testutil.RequireResult(f.store.NewCache(f.ctx, "idle/"))(t)
-	testutil.RequireResult(f.store.Put(f.ctx, "other", ""))(t)
-	time.Sleep(5 * time.Second)
-	if status := cache.GetStatus(); !status.IsCurrent {
-		t.Fatalf("the status is %+v, expected a current cache", status)
-	}
-}
-
-func TestKnownIssueGRPCProxyIsUnrecognizedAtSecondEndpoint(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestGRPCProxyIsRecognizedAtEachEndpoint(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
 	store := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]+","+c.StartProxy().ClientAddress))
@@ -250,11 +208,31 @@ func TestKnownIssueGRPCProxyIsUnrecognizedAtSecondEndpoint(t *testing.T) {
 		for isCanceled := false; !isCanceled; {
 			isCanceled = testutil.RequireResult(stream.Recv())(t).Canceled
 		}
-		watchContext, cancel := context.WithTimeout(ctx, 3*time.Second)
+		watchContext, cancel := context.WithTimeout(ctx, testutil.Timeout)
 		response := <-store.Watch(watchContext, key, clientv3.WithRev(revision))
 		cancel()
 		if len(response.Events) == 0 && response.CompactRevision == 0 {
-			t.Fatalf("the watch of key %q has neither delivered its event nor ended after 3 s", key)
+			t.Fatalf("the watch of key %q has neither delivered its event nor ended after %v", key, testutil.Timeout)
 		}
 	}
+}
+
+// grpc-proxy infers the leader from its watch of __lostleader, so a server must neither refuse that watch nor keep it without a quorum.
+func TestGRPCProxyDetectsLostLeader(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	ctx := clientv3.WithRequireLeader(testutil.NewContext(t))
+	store := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]))
+	var watch clientv3.WatchChan
+	cluster.WaitUntil(t, "a watch that requires a leader is created", func() error {
+		watch = store.Watch(ctx, "key", clientv3.WithCreatedNotify())
+		return new(<-watch).Err()
+	})
+	testutil.RequireResult(store.Put(ctx, "key", ""))(t)
+	if response := <-watch; len(response.Events) != 1 {
+		t.Fatalf("the response is %v, expected an event", response)
+	}
+	c.Replicas[1].Kill()
+	c.Replicas[2].Kill()
+	requireErrorIs(t, new(<-watch).Err(), rpctypes.ErrNoLeader)
 }

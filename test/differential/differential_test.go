@@ -137,7 +137,7 @@ func (c *comparison) requireEqual(request proto.Message, expected, actual any) {
 
 func (c *comparison) compareCall(next call) {
 	c.t.Helper()
-	expected, expectedErr := c.etcd.invokeCall(c.t.Context(), c.user, next)
+	expected, expectedErr := c.invokeEtcd(next)
 	actual, actualErr := c.quorate.invokeCall(c.t.Context(), c.user, next)
 	c.requireEqual(next.request, fmt.Sprint(expectedErr), fmt.Sprint(actualErr))
 	if expectedErr != nil {

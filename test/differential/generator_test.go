@@ -120,9 +120,14 @@ func (g *generator) generateCompare() *pb.Compare {
 	key, end := g.generateBounds()
 	compare := &pb.Compare{
 		Key: key, RangeEnd: chooseValue(g, nil, end),
-		Result: pb.Compare_CompareResult(g.generateEnum(4)), Target: pb.Compare_CompareTarget(g.generateEnum(5)),
+		Result: pb.Compare_CompareResult(g.IntN(4)), Target: pb.Compare_CompareTarget(g.IntN(5)),
 	}
-	switch chooseValue(g, compare.Target, compare.Target, compare.Target, pb.Compare_CompareTarget(g.generateEnum(6))) {
+	// TestMalformedFenceIsRefused covers unknown enum values, and a nonzero operand of another target.
+	if g.generateFlag(4) {
+		compare.TargetUnion = chooseValue(g, &pb.Compare{}, &pb.Compare{TargetUnion: &pb.Compare_ModRevision{}}).TargetUnion
+		return compare
+	}
+	switch compare.Target {
 	case pb.Compare_VERSION:
 		compare.TargetUnion = &pb.Compare_Version{Version: g.Int64N(4)}
 	case pb.Compare_CREATE:
