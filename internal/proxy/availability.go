@@ -110,7 +110,6 @@ func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Rou
 
 func (p *Proxy) recordStatus(latest *batchrpc.Status) {
 	previous := p.status.Swap(latest)
-	p.session.SetUpstreamCluster(latest.Header.ClusterID)
 	if !slices.Equal(latest.MemberAddresses, previous.MemberAddresses) {
 		p.resolutionRequests.NotifyWaiter()
 	}

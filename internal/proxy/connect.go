@@ -145,11 +145,15 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 	if err == nil {
 		l.status, err = batchrpc.DecodeStatus(response)
 	}
+	latency := clock.ReadMonotonic() - startTime
+	if err == nil {
+		err = checkUpstreamRelease(ctx, l)
+	}
 	if err != nil {
 		l.releaseReference()
 		return nil, 0, fmt.Errorf("probe %s: %w", target.Address, err)
 	}
-	return l, clock.ReadMonotonic() - startTime, nil
+	return l, latency, nil
 }
 
 // findReplica returns a new link to the first of endpoints that proves to be a replica of the proxy's

@@ -1,13 +1,10 @@
 package proxy
 
 import (
-	"cmp"
 	"math"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
@@ -28,16 +25,12 @@ const unchargedCallerBytes = 512
 // workers, so that the queue of an overload forms here, where it is fair among the hosts, and not in a replica.
 const downstreamWeight = 4
 
-var errClusterLeft = status.Error(codes.Unavailable, "quorate proxy: this proxy has changed to another cluster")
-
 // downstreamProxy merges the batches of another proxy into this one's. It decodes no request or response.
 type downstreamProxy struct {
 	proxy  *Proxy
 	stream *batchrpc.ServerStream
 	// clientID makes all workers of that proxy one client.
 	clientID uint64
-	// clusterID is the only cluster that may execute its unnumbered writes, because it may not know that this proxy has left it.
-	clusterID uint64
 }
 
 // mergedRequest is never duplicated if it is a write: only the first proxy decides to send one again.
@@ -54,8 +47,7 @@ type mergedRequest struct {
 var mergedRequestPool = sync.Pool{New: func() any { return new(mergedRequest) }}
 
 func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Handler {
-	clusterID := cmp.Or(stream.GetProbedClusterID(), p.status.Load().Header.ClusterID)
-	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID(), clusterID: clusterID}
+	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID()}
 }
 
 func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
@@ -63,6 +55,10 @@ func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uin
 		id := firstID + uint64(index)
 		if callerBytes := getCallerBytes(request.Caller); callerBytes > 2*maxMetadataBytes || len(request.Body)+callerBytes > maxMergedRequestBytes {
 			d.stream.Respond(flushQueue, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
+			continue
+		}
+		if request.IsUnnumberedWrite() {
+			d.stream.Respond(flushQueue, id, batchrpc.NewErrorResponse(batchrpc.ErrSessionTableFull))
 			continue
 		}
 		m := mergedRequestPool.Get().(*mergedRequest)
@@ -91,9 +87,7 @@ func (m *mergedRequest) admitRequest(flushQueue *rpc.FlushQueue) {
 	case m.request.Kind != batchrpc.KindRenew:
 		// The first proxy has numbered the write, and would have to send it and all later ones again.
 		m.lane, m.queued.Class = p.writes, flow.ClassEssential
-		if m.request.Deadline = 0; m.request.IsHarmfulWhenLate() {
-			m.request.Deadline = flushQueue.GetPollTime() + batchrpc.MaxUnnumberedDelay
-		}
+		m.request.Deadline = 0
 		m.lane.submitCall(flushQueue, &m.queued)
 	case p.renewalCalls.reserveCost(budget.ClientPath{clientID}, m.queued.Cost):
 		m.startAttempt(flushQueue)
@@ -104,10 +98,8 @@ func (m *mergedRequest) admitRequest(flushQueue *rpc.FlushQueue) {
 
 func (m *mergedRequest) startAttempt(flushQueue *rpc.FlushQueue) {
 	switch {
-	case !m.downstream.proxy.isAvailable():
+	case !m.downstream.proxy.isAvailable(), m.request.HasExpired(flushQueue.GetPollTime()):
 		m.HandleResponse(flushQueue, &batchrpc.Response{Form: batchrpc.FormRetry})
-	case m.request.HasExpired(flushQueue.GetPollTime()):
-		m.HandleResponse(flushQueue, new(batchrpc.NewDroppedResponse(m.request.Kind)))
 	case m.request.IsHarmfulWhenLate():
 		flushQueue.Defer(m)
 	default:
@@ -119,9 +111,7 @@ func (m *mergedRequest) startAttempt(flushQueue *rpc.FlushQueue) {
 func (m *mergedRequest) RunFlush(flushQueue *rpc.FlushQueue) {
 	switch {
 	case m.downstream.stream.HasSenderMoved():
-		m.HandleResponse(flushQueue, new(batchrpc.NewDroppedResponse(m.request.Kind)))
-	case m.lane != nil:
-		m.lane.channel.Send(flushQueue, m)
+		m.HandleResponse(flushQueue, &batchrpc.Response{Form: batchrpc.FormRetry})
 	default:
 		m.downstream.proxy.writes.channel.SendRenewal(flushQueue, m)
 	}
@@ -139,17 +129,7 @@ func (m *mergedRequest) refuseCall(flushQueue *rpc.FlushQueue) {
 // PrefetchState implements rpc.Prefetcher.
 func (m *mergedRequest) PrefetchState() { cacheline.PrefetchValue(m) }
 
-func (m *mergedRequest) GetRequest() batchrpc.Request {
-	if m.isForFormerCluster() {
-		return batchrpc.Request{Kind: batchrpc.KindNoOp, Caller: &m.caller}
-	}
-	return m.request
-}
-
-func (m *mergedRequest) isForFormerCluster() bool {
-	d := m.downstream
-	return m.request.Kind.IsWrite() && m.request.Number.SessionID == 0 && d.clusterID != 0 && d.clusterID != d.proxy.status.Load().Header.ClusterID
-}
+func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
 func (m *mergedRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch {
@@ -168,11 +148,6 @@ func (m *mergedRequest) passResponse(flushQueue *rpc.FlushQueue, response *batch
 		m.downstream.stream.RespondToRead(flushQueue, m.id, *response)
 	} else {
 		m.downstream.stream.Respond(flushQueue, m.id, *response)
-	}
-	if m.isForFormerCluster() {
-		// The sender then connects again, and so learns the cluster.
-		transport := m.downstream.stream.Transport
-		flushQueue.RunAfter(retryDelay, func(flushQueue *rpc.FlushQueue) { transport.Finish(flushQueue, errClusterLeft) })
 	}
 	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
 		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}

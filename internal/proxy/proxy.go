@@ -147,7 +147,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 
 func (p *Proxy) registerHandlers(router *rpc.Router) {
 	p.registerForwardedMethods(router)
-	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.acceptDownstreamProxy))
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.options.Logger, p.acceptDownstreamProxy))
 	p.localConn = grpcbridge.NewLocalConn(router)
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
 	p.locks = lock.Register(router, p.localConn, p.options.OutputBudget, nil)

@@ -87,7 +87,7 @@ func (r *relay) sendAttempt(flushQueue *rpc.FlushQueue) {
 	defer r.mutex.Unlock()
 	r.link, r.upstream = l, l.openStream(flushQueue, headers, relayResponses{r})
 	l.addMovableCall(r)
-	r.upstream.Send(flushQueue, r.call.getRequestFor(l))
+	r.upstream.Send(flushQueue, r.call.getUpstreamRequest())
 	if r.upstream.CloseSend(flushQueue); r.isClosed {
 		r.upstream.Cancel(flushQueue)
 	}

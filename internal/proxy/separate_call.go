@@ -78,8 +78,16 @@ func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(c.getReservedBytes()); !c.hasMemory {
 		c.retryCall(flushQueue)
 	} else if l, headers := c.prepareStream(flushQueue); l != nil {
-		c.openResponse(flushQueue, l, headers, c.getRequestFor(l), c)
+		c.openResponse(flushQueue, l, headers, c.getUpstreamRequest(), c)
 	}
+}
+
+// getUpstreamRequest returns the request of a dedicated stream.
+func (c *forwardedCall) getUpstreamRequest() []byte {
+	if c.method == changeProbeMethod {
+		return nil
+	}
+	return c.request
 }
 
 // prepareStream returns the link for a dedicated stream, which the caller must release, and the stream's headers.

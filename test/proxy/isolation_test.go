@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +19,7 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/grpcbridge"
-	"quorate/internal/transport/reactor/reactortest"
-	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -47,11 +45,17 @@ func requireOtherWorkerSucceeds(t *testing.T, proxy *cluster.Endpoint) {
 	testutil.RequireResult(pb.NewLeaseClient(conn).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: 1}))(t)
 }
 
+// openExchange opens a batch stream with the handshake of a proxy.
+func openExchange(t *testing.T, conn *grpc.ClientConn) grpc.ClientStream {
+	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	ctx := metadata.AppendToOutgoingContext(newContext(t), batchrpc.BuildHandshakeMetadata(0)...)
+	codec := grpc.ForceCodec(grpcbridge.RawCodec{})
+	return testutil.RequireResult(conn.NewStream(ctx, description, batchrpc.ExchangeMethod, codec))(t)
+}
+
 // openBatchStream acts as a downstream proxy, and defines an anonymous caller with handle 0.
 func openBatchStream(t *testing.T, upstream *cluster.Endpoint) grpc.ClientStream {
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	conn := dialWithSmallWindow(t, upstream.ClientAddress)
-	stream := testutil.RequireResult(conn.NewStream(newContext(t), description, batchrpc.ExchangeMethod, grpc.ForceCodec(grpcbridge.RawCodec{})))(t)
+	stream := openExchange(t, dialWithSmallWindow(t, upstream.ClientAddress))
 	testutil.RequireNoError(t, stream.SendMsg(new(make([]byte, 7))))
 	return stream
 }
@@ -166,20 +170,21 @@ func TestCostlyScansOfOneMessageTravelSeparately(t *testing.T) {
 	}
 }
 
-func TestContinuedUpstreamDropsAbandonedUnnumberedWrite(t *testing.T) {
+func TestUpstreamRefusesUnnumberedWrite(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	put := protowire.AppendBytes([]byte{byte(batchrpc.KindPut), 0, 0}, testutil.RequireResult(proto.Marshal(&pb.PutRequest{Key: []byte("a")}))(t))
 	for _, upstream := range []*cluster.Endpoint{c.StartProxy(), &c.Replicas[0].Endpoint} {
-		conn := testutil.RequireResult(rpc.Dial(newContext(t), upstream.ClientAddress, rpc.ClientOptions{Poller: reactortest.StartGroup(t).SelectPoller()}))(t)
-		// As after a freeze, the write and the end of its stream arrive together.
-		response, err := conn.CallAndWait(newContext(t), rpc.NewMethod(batchrpc.ExchangeMethod), slices.Concat(make([]byte, 7), put))
-		if conn.Close(); err != nil || response[0] != byte(batchrpc.FormUnknownSession) {
-			t.Errorf("%s answered %v, %v, expected that it dropped the write", upstream.Name, response, err)
+		stream := openBatchStream(t, upstream)
+		testutil.RequireNoError(t, stream.SendMsg(&put))
+		var response []byte
+		testutil.RequireNoError(t, stream.RecvMsg(&response))
+		if !bytes.HasSuffix(response, wire.AppendStatus(nil, batchrpc.ErrSessionTableFull)) {
+			t.Errorf("%s answered %q, expected ErrSessionTableFull", upstream.Name, response)
 		}
 	}
 	if response := testutil.RequireResult(c.NewClient().Get(newContext(t), "a"))(t); response.Count != 0 {
-		t.Error("a dropped write was executed")
+		t.Error("a refused write was executed")
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
-	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -76,12 +76,18 @@ func callDuringPause(paused *cluster.Process, calls map[string]func() error) map
 
 // buildBatchedPut returns a put of hostPut as a proxy sends it, on a stream that is open. The put has no error if it is answered.
 func buildBatchedPut(t *testing.T, conn *grpc.ClientConn, token string) func() error {
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	stream := testutil.RequireResult(conn.NewStream(newContext(t), description, batchrpc.ExchangeMethod, grpc.ForceCodec(grpcbridge.RawCodec{})))(t)
+	const secret = 7
+	stream := openExchange(t, conn)
 	caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
-	put := protowire.AppendBytes([]byte{byte(batchrpc.KindPut), 0, 0}, testutil.RequireResult(proto.Marshal(hostPut))(t))
+	register := protowire.AppendBytes([]byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: secret}).Encode())
+	testutil.RequireNoError(t, stream.SendMsg(new(slices.Concat(caller, register))))
+	var registration []byte
+	testutil.RequireNoError(t, stream.RecvMsg(&registration))
+	number := wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: secret}
+	header := wire.AppendWriteNumber([]byte{byte(batchrpc.KindPut), 0}, number)
+	put := protowire.AppendBytes(header, testutil.RequireResult(proto.Marshal(hostPut))(t))
 	return func() error {
-		return errors.Join(stream.SendMsg(new(slices.Concat(caller, put))), stream.RecvMsg(new([]byte)))
+		return errors.Join(stream.SendMsg(&put), stream.RecvMsg(new([]byte)))
 	}
 }
 

@@ -179,7 +179,7 @@ func (w *world) checkAppliedPut(put *call, message []byte) {
 type transmissionChecker struct{ *world }
 
 func (w *world) newTransmissionChecker(stream rpc.ServerStream) rpc.Receiver {
-	return batchrpc.NewStreamHandler(new(batchrpc.LoadMeter), func(*batchrpc.ServerStream) batchrpc.Handler { return transmissionChecker{w} })(nil, stream)
+	return batchrpc.NewStreamHandler(new(batchrpc.LoadMeter), nil, func(*batchrpc.ServerStream) batchrpc.Handler { return transmissionChecker{w} })(nil, stream)
 }
 
 func (w transmissionChecker) HandleRequests(_ *rpc.FlushQueue, _ uint64, requests []batchrpc.Request) {

@@ -52,7 +52,7 @@ func (r *replica) startReplica() {
 	r.state, r.appliedCount = r.cluster.loadImage(r.cluster.saveImage()), len(r.cluster.log)
 	r.query, r.proposals, r.priorityProposals, r.responsesByTicket = r.state.NewQuery(), nil, nil, map[string][]byte{}
 	router, load := r.startProcess(1).router, new(batchrpc.LoadMeter)
-	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(load, func(stream *batchrpc.ServerStream) batchrpc.Handler {
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(load, nil, func(stream *batchrpc.ServerStream) batchrpc.Handler {
 		return &batchHandler{r, stream}
 	}))
 	router.HandleUnary(wire.ProbeMethod, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) {
@@ -171,7 +171,7 @@ func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request 
 
 func (h *batchHandler) startCommand(flushQueue *rpc.FlushQueue, id uint64, request batchrpc.Request) {
 	if request.IsHarmfulWhenLate() && h.stream.HasSenderMoved() {
-		h.sendResponse(flushQueue, id, batchrpc.NewDroppedResponse(request.Kind))
+		h.sendResponse(flushQueue, id, batchrpc.Response{Form: batchrpc.FormRetry})
 		return
 	}
 	p := &proposal{onApply: func(flushQueue *rpc.FlushQueue, result *fsm.Result) {

@@ -94,8 +94,8 @@ func (c *batchConnection) isDone() bool {
 	}
 }
 
-// GetVersion implements batchrpc.Upstream. The generator sends only what every release knows.
-func (*batchConnection) GetVersion() batchrpc.Version { return batchrpc.Version1 }
+// GetVersion implements batchrpc.Upstream.
+func (*batchConnection) GetVersion() batchrpc.Version { return batchrpc.VersionDeadlines }
 
 func (*batchConnection) GetProbedClusterID() uint64 { return 0 }
 

@@ -29,8 +29,6 @@ const (
 	maxRetryDelay = time.Second
 )
 
-var errUpstreamTooOld = status.Error(codes.FailedPrecondition, "quorate proxy: the upstream runs an older release that cannot serve this proxy's watches; upgrade replicas first, then rack proxies")
-
 // Upstream is the rest of the proxy. Its methods are safe for concurrent use, never block, and never call the Client.
 type Upstream interface {
 	// OpenStream returns nil if no upstream is available. It does not call receiver.
@@ -254,10 +252,6 @@ func (n *connection) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 		return
 	}
 	c.closeFeed(flushQueue)
-	if status.Code(err) == codes.Unimplemented {
-		err = errUpstreamTooOld
-		c.failPendingGrants(flushQueue, err)
-	}
 	if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
 		c.options.Watch.Logger.Warn("feed ended", "error", err)
 	}

@@ -318,13 +318,6 @@ func (c *Client) renewToken(flushQueue *rpc.FlushQueue, request *grantRequest, t
 	})
 }
 
-func (c *Client) failPendingGrants(flushQueue *rpc.FlushQueue, err error) {
-	for _, request := range c.unsentRequests {
-		request.done(flushQueue, watch.Approval{Err: err})
-	}
-	c.unsentRequests, c.pendingCount = nil, c.pendingCount-len(c.unsentRequests)
-}
-
 func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision int64) *grant {
 	watched := c.ranges[accepted.selector]
 	if watched == nil {

@@ -42,7 +42,7 @@ const (
 )
 
 var (
-	errOutdated   = errors.New("the upstream's release has no batch protocol; upgrade the replicas first, then rack proxies, then host proxies")
+	errOutdated   = errors.New("the upstream's status states no tier")
 	errNotAMember = errors.New("the advertised address does not lead to a replica")
 )
 

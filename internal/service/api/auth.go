@@ -43,14 +43,6 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	logOutcome := s.backend.beginAudit(ctx, "auth."+string(change.Operation), describeChange(change)...)
 	defer func() { logOutcome(err) }()
 	caller, err := s.backend.confirmRoot(ctx)
-	if err == nil && change.Operation.NeedsVersion3() {
-		err = s.backend.requireVersion(fsm.Version3)
-	}
-	if err == nil && change.Operation == auth.RevokeCertificate && s.backend.hasIrrevocableTokens(caller.state) {
-		// The rotation commits first, so that a crash cannot leave a revocation without it. It also ends the caller's token, which it has verified.
-		_, err = s.rotateSigningKey(ctx, struct{}{})
-		caller.identity.CredentialVersion = 0
-	}
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
 	}

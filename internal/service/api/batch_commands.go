@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/platform/clock"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
@@ -45,7 +44,7 @@ type batchedCommand struct {
 	batchedRequest
 	owner     *batchStream
 	startTime time.Duration
-	// writer is the caller of a refusal. It is anonymous before cluster version 4.
+	// writer is the caller of a refusal.
 	writer auth.Identity
 }
 
@@ -81,7 +80,7 @@ func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, request *batchedR
 	c := batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
 	s.held.mutex.Lock()
 	defer s.held.mutex.Unlock()
-	if (len(s.held.commands) == 0 || (!c.isNumbered() && !c.Kind.IsWrite())) && c.tryPropose(flushQueue, current) {
+	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(flushQueue, current) {
 		return
 	}
 	reservation, isReserved := s.backend.pendingReads.reserveRead(flushQueue, c.Caller, c.Body)
@@ -142,19 +141,14 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 		// That one is the same for all callers, and takes no space in a packed command.
 		identity.CredentialVersion = max(identity.CredentialVersion, resolution.StateVersion)
 	}
-	if b.machine.GetVersion() >= fsm.Version4 {
-		c.writer = identity
-	}
-	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
+	c.writer = identity
 	// Without a session or a valid caller, nothing reaches the log.
-	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
+	isUnknown := err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number)
 	switch client, waiter := replica.ClientKey(c.Caller.ClientID), (&groupedWaiter{batched: *c}); {
 	case err == errAuthStateBehind || (isUnknown && current != stateConfirmed): //nolint:errorlint // It is never wrapped.
 		return false
-	case isUnknown && c.isNumbered():
-		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case isUnknown:
-		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormMessage})
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case c.isNumbered() && err != nil:
 		b.deferCommand(flushQueue, client, replica.PriorityNormal, waiter, 0, c.buildRefusal(err))
 	case c.isNumbered():
@@ -176,6 +170,8 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 	switch write = (fsm.Write{Kind: commandKinds[c.Kind], Request: c.Body}); {
 	case c.Kind == batchrpc.KindNoOp:
 		err = rpctypes.ErrGRPCRequestTooManyRequests
+	case c.IsUnnumberedWrite():
+		err = batchrpc.ErrSessionTableFull
 	case len(c.Body) > MaxRequestBytes:
 		err = rpctypes.ErrGRPCRequestTooLarge
 	case c.Kind != batchrpc.KindRegister:
@@ -184,7 +180,7 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 	if err == nil && c.Kind.IsWrite() {
 		err = b.admitCall(c.Caller)
 	}
-	if err != nil && c.isNumbered() && b.machine.GetVersion() >= fsm.Version4 {
+	if err != nil && c.isNumbered() {
 		// An earlier copy may have been executed, and only its user gets the stored response.
 		switch writer, writerErr := b.identifyWriter(c.Caller, current); writerErr {
 		case nil:
@@ -212,8 +208,7 @@ func (c *batchedCommand) buildRefusal(err error) []byte {
 }
 
 func (c *batchedCommand) isCanceled() bool {
-	return c.IsHarmfulWhenLate() &&
-		(c.owner.stream.HasSenderMoved() || (c.Kind.IsWrite() && clock.ReadMonotonic()-c.startTime > batchrpc.MaxUnnumberedDelay))
+	return c.IsHarmfulWhenLate() && c.owner.stream.HasSenderMoved()
 }
 
 // failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.
@@ -235,7 +230,7 @@ func (c *batchedCommand) completeCommand(flushQueue *rpc.FlushQueue, result *fsm
 		}
 		c.finishCommand(flushQueue, c.buildResponse(result))
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
-		c.finishCommand(flushQueue, batchrpc.NewDroppedResponse(c.Kind))
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormRetry})
 	case fsm.ErrUnknownSession:
 		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:

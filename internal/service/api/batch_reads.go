@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,9 +67,6 @@ func (l *readList) addRead(flushQueue *rpc.FlushQueue, read *batchedRequest) {
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case l.owner.stream.Version < batchrpc.Version2 && flushQueue.ShouldRefuseCall(math.MaxInt):
-		// Later versions have a window.
-		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:
 		err = request.Decode(read.Body)
 	default:

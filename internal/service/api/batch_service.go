@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/rpc"
@@ -25,7 +24,7 @@ type proxyService struct {
 
 func registerProxyService(router *rpc.Router, backend *Backend) {
 	s := &proxyService{backend: backend, parkedResponses: parkedResponses{responses: map[string]parkedResponse{}}}
-	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&s.load, func(stream *batchrpc.ServerStream) batchrpc.Handler {
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&s.load, backend.options.Logger, func(stream *batchrpc.ServerStream) batchrpc.Handler {
 		return &batchStream{proxyService: s, stream: stream}
 	}))
 	router.HandleUnary(batchrpc.FetchMethod, s.handleFetch)
@@ -73,7 +72,7 @@ func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 	for _, member := range membership {
 		if address := netaddr.StripScheme(member.ClientAddress); address != "" {
 			response.MemberAddresses = append(response.MemberAddresses, address)
-			if member.ID == leaderID && b.machine.GetVersion() >= fsm.Version2 {
+			if member.ID == leaderID {
 				response.LeaderAddress = address
 			}
 		}
@@ -94,7 +93,7 @@ func (s *proxyService) issueToken(info rpc.CallInfo) ([]byte, error) {
 	if err != nil || identity.Name == "" {
 		return response, err
 	}
-	return wire.AppendBytes(response, batchrpc.TokenField, []byte(b.signToken(state, identity, b.machine.GetLogTime()+b.options.TokenTTL))), nil
+	return wire.AppendBytes(response, batchrpc.TokenField, []byte(state.SignToken(identity, b.machine.GetLogTime()+b.options.TokenTTL))), nil
 }
 
 // batchStream serves the batches of one proxy.

@@ -79,9 +79,7 @@ func (b *Backend) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSum
 		}
 		err = cmp.Or(err, b.checkQuota(message))
 	}
-	if err = cmp.Or(err, checkRequestSize(message)); err == nil && request.IsIrregular && b.machine.GetVersion() == fsm.Version1 {
-		message, err = wire.NormalizeTxn(message)
-	}
+	err = cmp.Or(err, checkRequestSize(message))
 	if err == nil {
 		write, err = b.machine.PrepareTxn(request, message)
 	}

@@ -25,7 +25,7 @@ func (b *Backend) setQuota(ctx context.Context, limit quota.Limit) (response str
 	logOutcome := b.beginAudit(ctx, "quota.set", slog.String("prefix", truncateText(limit.Prefix)), slog.Int64("bytes", limit.LimitBytes))
 	defer func() { logOutcome(err) }()
 	caller, err := b.confirmRoot(ctx)
-	if err := cmp.Or(err, b.requireVersion(fsm.Version3), limit.Validate()); err != nil {
+	if err := cmp.Or(err, limit.Validate()); err != nil {
 		return response, err
 	}
 	_, err = b.replica.ProposeAndWait(ctx, fsm.BuildQuotaCommand(caller.identity, limit))

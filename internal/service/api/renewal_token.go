@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 )
 
@@ -20,13 +19,13 @@ const (
 	renewalTokenExpiry = time.Nanosecond
 )
 
-// issueRenewalToken implements wire.IssueRenewalTokenMethod. It returns no token until every member can verify one.
+// issueRenewalToken implements wire.IssueRenewalTokenMethod.
 func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wrapperspb.StringValue, error) {
 	caller, err := b.confirmCall(ctx)
-	if err != nil || caller.identity.Name == "" || b.machine.GetVersion() < fsm.Version3 {
+	if err != nil || caller.identity.Name == "" {
 		return &wrapperspb.StringValue{}, err
 	}
-	return wrapperspb.String(renewalTokenPrefix + b.signToken(caller.state, caller.identity, renewalTokenExpiry)), nil
+	return wrapperspb.String(renewalTokenPrefix + caller.state.SignToken(caller.identity, renewalTokenExpiry)), nil
 }
 
 // verifyRenewalToken caches its result like resolveCaller, which rejects those claims as expired.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -37,25 +36,12 @@ func (s *authService) registerRevocation(router *rpc.Router) {
 	batchrpc.FetchRevocationsMethod.RegisterHandler(router, s.fetchRevocations)
 }
 
-const (
-	signingKeyBytes = 32
-	// traceableKeyBytes marks a key that was generated from fsm.Version3 on, so that all its tokens name their certificates.
-	// That version's state has no field for this, and every release accepts a key of any length.
-	traceableKeyBytes = signingKeyBytes + 1
-)
+const signingKeyBytes = 32
 
 func (s *authService) generateSigningKey() []byte {
-	signingKey := make([]byte, traceableKeyBytes)
+	signingKey := make([]byte, signingKeyBytes)
 	_, _ = rand.Read(signingKey) // It never returns an error.
-	if s.backend.machine.GetVersion() < fsm.Version3 {
-		return signingKey[:signingKeyBytes]
-	}
 	return signingKey
-}
-
-// hasIrrevocableTokens reports whether state may accept a token that does not name its certificate, and that apply does not end at a revocation.
-func (b *Backend) hasIrrevocableTokens(state *auth.State) bool {
-	return state.IsEnabled && len(state.SigningKey) != traceableKeyBytes && b.machine.GetVersion() < fsm.Version4
 }
 
 func (s *authService) rotateSigningKey(ctx context.Context, _ struct{}) (response struct{}, err error) {

@@ -27,7 +27,7 @@ func (b *Backend) useToken(claims auth.Claims) time.Duration {
 		return claims.Expiry - logTime
 	}
 	remaining := b.machine.GetTokenExpiry(claims) - logTime
-	if remaining <= 0 || remaining > threshold || b.machine.GetVersion() < fsm.Version2 {
+	if remaining <= 0 || remaining > threshold {
 		return remaining
 	}
 	if _, err := b.machine.GetAuthState().ResolveUser(claims.Identity); err == nil && b.tokens.StartExtension(claims) {
@@ -38,14 +38,6 @@ func (b *Backend) useToken(claims auth.Claims) time.Duration {
 
 func hasExpired(certificate *auth.Certificate) bool {
 	return certificate != nil && clock.GetUnixSeconds() > certificate.NotAfter
-}
-
-// signToken omits the certificate until every member can verify such a token.
-func (b *Backend) signToken(state *auth.State, identity auth.Identity, expiry time.Duration) string {
-	if b.machine.GetVersion() < fsm.Version3 {
-		identity.Certificate = nil
-	}
-	return state.SignToken(identity, expiry)
 }
 
 func (b *Backend) extendToken(claims auth.Claims) {

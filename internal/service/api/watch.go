@@ -12,7 +12,6 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -157,8 +156,7 @@ func (s *watchSession) confirmCaller() (auth.Identity, error) {
 	identity, err := s.backend.confirmCaller(s.info)
 	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		state, token := s.backend.machine.GetAuthState(), getToken(s.info)
-		// Before Version4, only its expiry ends a token that a revoked certificate obtained without being named in it.
-		if (s.backend.machine.GetVersion() >= fsm.Version4 || state.Revocations.IsZero()) && state.VerifyTokenProof(s.presentedProof, token) {
+		if state.VerifyTokenProof(s.presentedProof, token) {
 			if claims, isValid := s.backend.tokens.VerifyToken(state, token); isValid {
 				return claims.Identity, nil
 			}

@@ -29,9 +29,6 @@ const (
 	RotateSigningKey  Operation = "rotateSigningKey"
 )
 
-// NeedsVersion3 reports whether earlier releases refuse the operation, so that it must not be proposed before cluster version 3.
-func (o Operation) NeedsVersion3() bool { return o == RevokeCertificate || o == RotateSigningKey }
-
 // Change is one modification of the state. The proposer hashes the password and draws
 // the signing key, so applying a Change is fast and deterministic, and the log holds no password.
 type Change struct {

@@ -60,8 +60,6 @@ type Machine struct {
 	authState atomic.Pointer[auth.State]
 	version   atomic.Uint32
 	origin    atomic.Pointer[Origin]
-	// formerSigner is not part of the state. It may be nil.
-	formerSigner atomic.Pointer[formerSigner]
 	// leaseCosts maps the ID of each lease with many keys to the Cost of deleting them.
 	leaseCosts sync.Map
 
@@ -337,7 +335,6 @@ func (m *Machine) applyAuthChange(request []byte) error {
 		return err
 	}
 	m.replayTime += time.Duration(next.GetChangedBytes()-m.GetAuthState().GetChangedBytes()) * timePerAuthByte
-	m.retainSigner(next)
 	m.authState.Store(next)
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil

@@ -16,7 +16,7 @@ var authEnablingChanges = []auth.Change{
 	{Operation: auth.Enable, SigningKey: []byte("first key")},
 }
 
-func TestFormerSigningKeyDeletesOnlyEarlierContenders(t *testing.T) {
+func TestFormerSigningKeyDeletesNoKey(t *testing.T) {
 	m := newTestMachine(t)
 	m.caller = auth.Identity{Name: auth.RootName}
 	m.changeAuth(authEnablingChanges...)
@@ -33,8 +33,8 @@ func TestFormerSigningKeyDeletesOnlyEarlierContenders(t *testing.T) {
 	m.changeAuth(auth.Change{Operation: auth.RotateSigningKey, SigningKey: []byte("second key")})
 	putKey("later/1a", 0x1a)
 	for key, revision := range revisions {
-		if isValid := m.VerifyReceipt(leaked.SignReceipt([]byte(key), revision), []byte(key), revision); isValid != (key == "waiter/1a") {
-			t.Errorf("validity of the former key's receipt for %q is %v", key, isValid)
+		if m.VerifyReceipt(leaked.SignReceipt([]byte(key), revision), []byte(key), revision) {
+			t.Errorf("the former signing key authorizes the deletion of %q", key)
 		}
 	}
 }
@@ -91,13 +91,11 @@ func TestFormerSigningKeyCannotDeleteLockHolder(t *testing.T) {
 	requireFormerReceiptIsRefused(t, newNewestMachine(t), nil)
 }
 
-func TestKnownIssueFormerSigningKeyDeletesHolderFromBeforeFinalize(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestFormerSigningKeyCannotDeleteHolderFromBeforeFinalize(t *testing.T) {
 	requireFormerReceiptIsRefused(t, newVersion3Machine(t), nil)
 }
 
-func TestKnownIssueFormerSigningKeyDeletesHolderOfEarlierProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestFormerSigningKeyCannotDeleteHolderOfEarlierProxy(t *testing.T) {
 	requireFormerReceiptIsRefused(t, newNewestMachine(t), wire.AppendExtension(nil, wire.ReceiptField, 1))
 }
 

@@ -47,12 +47,13 @@ type pendingRequest struct {
 
 func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
 	s := &channelStream{channel: c, upstream: upstream}
-	s.transport = upstream.OpenStream(flushQueue, newExchangeMethod(upstream), s)
+	method := rpc.NewMethod(ExchangeMethod, BuildHandshakeMetadata(upstream.GetProbedClusterID())...)
+	s.transport = upstream.OpenStream(flushQueue, method, s)
 	return s
 }
 
 func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request Request, pending pendingRequest) {
-	if pending.sendTime = flushQueue.GetPollTime(); request.Deadline == 0 || !request.Kind.IsRead() || s.upstream.GetVersion() < Version2 {
+	if pending.sendTime = flushQueue.GetPollTime(); request.Deadline == 0 || !request.Kind.IsRead() {
 		request.Deadline = 0
 	} else {
 		request.Deadline = max(request.Deadline-pending.sendTime, 1)

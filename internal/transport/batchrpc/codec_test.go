@@ -114,7 +114,7 @@ func TestRangeResponseIsRebuiltWithHeaderAndKey(t *testing.T) {
 
 func TestStatusNegotiatesVersion(t *testing.T) {
 	for message, expected := range map[string]Version{
-		"":                           Version1,
+		"":                           0,
 		string(new(Status).Encode()): CurrentVersion,
 		string(wire.AppendInt(nil, statusVersionField, 99)): CurrentVersion,
 	} {

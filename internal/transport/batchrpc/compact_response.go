@@ -8,7 +8,7 @@ import (
 	"quorate/internal/wire"
 )
 
-// From Version2 on, a FormMessage or FormKeyValue is
+// A FormMessage or FormKeyValue is
 //
 //	flags and bodyMode (1 byte) | request ID, if flagHasID | Header.Revision, if flagHasRevision | Body, as bodyMode says
 //

@@ -24,7 +24,7 @@ func (s *ServerStream) updateIndexLocked(now time.Duration) {
 		s.releaseIndexLocked()
 	case s.rate.byteCount < busyResponseBytes:
 		return
-	case elapsed <= busyInterval && s.encoder.isCompact && s.encoder.index == nil:
+	case elapsed <= busyInterval && !s.isClosed && s.encoder.index == nil:
 		if s.meter.indexCount.Add(1) <= maxIndexCount {
 			s.encoder.index = newDictionaryIndex()
 		} else {
@@ -46,6 +46,6 @@ func (s *ServerStream) releaseIndexLocked() {
 func (s *ServerStream) closeIndex() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.encoder.isCompact = false
+	s.isClosed = true
 	s.releaseIndexLocked()
 }

@@ -22,7 +22,7 @@ type responsePipe struct {
 }
 
 func newResponsePipe() *responsePipe {
-	return &responsePipe{encoder: responseState{isCompact: true, index: newDictionaryIndex()}}
+	return &responsePipe{encoder: responseState{index: newDictionaryIndex()}}
 }
 
 // passResponse returns the decoded body.
@@ -116,17 +116,18 @@ func (s *recordingStream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	s.lastMessage = slices.Concat(parts...)
 }
 
-func TestOnlyBusyStreamsOfVersion2UseReferences(t *testing.T) {
+func TestOnlyBusyStreamsUseReferences(t *testing.T) {
 	const bodyBytes = 32 << 10
 	var meter LoadMeter
 	// openStream reports whether the last of responseCount equal responses was a reference.
 	openStream := func(version string, responseCount int) (stream *ServerStream, isReference bool) {
 		transport := &recordingStream{version: version}
-		stream = NewStreamHandler(&meter, func(*ServerStream) Handler { return nil })(nil, transport).(*ServerStream)
+		stream = NewStreamHandler(&meter, nil, func(*ServerStream) Handler { return nil })(nil, transport).(*ServerStream)
 		for requestID := range uint64(responseCount) {
 			var flushQueue rpc.FlushQueue
 			stream.Respond(&flushQueue, requestID, Response{Form: FormMessage, Body: make([]byte, bodyBytes)})
-			if flushQueue.Flush(); isCompactResponse(transport.lastMessage) != (version != "") {
+			flushQueue.Flush()
+			if !isCompactResponse(transport.lastMessage) {
 				t.Fatalf("a response for version %q starts with %#x", version, transport.lastMessage[0])
 			}
 		}
@@ -139,7 +140,6 @@ func TestOnlyBusyStreamsOfVersion2UseReferences(t *testing.T) {
 		}
 		return stream
 	}
-	expectReference("earlier release", "", 20, false)
 	last := expectReference("light stream", "2", 3, false)
 	for range maxIndexCount {
 		last = expectReference("busy stream", "2", 20, true)
@@ -153,10 +153,10 @@ func TestOnlyBusyStreamsOfVersion2UseReferences(t *testing.T) {
 func BenchmarkResponses(b *testing.B) {
 	for _, bodyBytes := range []int{100, 250, 4000} {
 		for _, distribution := range []string{"zipf", "uniform"} {
-			for _, encoding := range []string{"version1", "compact", "dictionary"} {
+			for _, encoding := range []string{"compact", "dictionary"} {
 				b.Run(fmt.Sprint(bodyBytes, "/", distribution, "/", encoding), func(b *testing.B) {
 					pipe, random := newResponsePipe(), rand.New(rand.NewPCG(1, 2))
-					if pipe.encoder.isCompact = encoding != "version1"; encoding != "dictionary" {
+					if encoding != "dictionary" {
 						pipe.encoder.index = nil
 					}
 					drawNumber := random.Uint64

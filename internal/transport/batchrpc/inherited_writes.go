@@ -1,13 +1,18 @@
 package batchrpc
 
 import (
+	"time"
+
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
-// AwaitPredecessor holds all writes and deferred reads until InheritWrites, as a lost copy does. It must precede every other method.
+// unnumberedWriteLifetime bounds the time for which an unnumbered write of a release 0.4 proxy can take effect.
+const unnumberedWriteLifetime = 2 * time.Second
+
+// AwaitPredecessor holds all writes and deferred reads until InheritWrites. It must precede every other method.
 func (s *Session) AwaitPredecessor() {
-	s.lostCopyCount++
+	s.inheritedHoldCount++
 	s.startedCount.Add(1)
 	s.settledCount.Add(1)
 }
@@ -21,16 +26,23 @@ func (s *Session) InheritWrites(flushQueue *rpc.FlushQueue, record *WriteRecord,
 		s.bound.Store(unknownRevision)
 	}
 	if pending.HasUnnumbered {
-		s.recordLostCopyLocked(flushQueue)
+		s.inheritedHoldCount++
+		flushQueue.RunAfter(unnumberedWriteLifetime, s.releaseInheritedHold)
 	}
 	s.mutex.Unlock()
 	s.sendNoOps(flushQueue, pending, pending.FirstSequence)
 }
 
+func (s *Session) releaseInheritedHold(flushQueue *rpc.FlushQueue) {
+	s.mutex.Lock()
+	s.inheritedHoldCount--
+	s.finishUpdate(flushQueue, nil, nil)
+}
+
 // sendNoOps sends one message of them, from startSequence on.
 func (s *Session) sendNoOps(flushQueue *rpc.FlushQueue, pending PendingWrites, startSequence uint64) {
 	if startSequence >= pending.EndSequence {
-		s.releaseLostCopy(flushQueue)
+		s.releaseInheritedHold(flushQueue)
 		return
 	}
 	batch := &noOpBatch{session: s, pending: pending, startSequence: startSequence, endSequence: min(startSequence+maxMessageRequests, pending.EndSequence)}
@@ -63,7 +75,7 @@ func (n *inheritedNoOp) HandleResponse(flushQueue *rpc.FlushQueue, response *Res
 	case response.Form == FormRetry:
 		flushQueue.RunAfter(maxResendDelay, func(flushQueue *rpc.FlushQueue) { n.session.sendNoOps(flushQueue, n.pending, n.startSequence) })
 	case response.Form == FormUnknownSession:
-		n.session.releaseLostCopy(flushQueue)
+		n.session.releaseInheritedHold(flushQueue)
 	default:
 		n.session.sendNoOps(flushQueue, n.pending, n.endSequence)
 	}

@@ -93,17 +93,19 @@ type Request struct {
 	Deadline time.Duration
 }
 
-// deadlineFlag is added to a Kind, from Version2.
+// deadlineFlag is added to a Kind.
 const deadlineFlag = 0x40
 
 // HasExpired reports whether r should be answered with FormRetry instead of being executed.
 func (r *Request) HasExpired(now time.Duration) bool { return r.Deadline != 0 && now > r.Deadline }
 
-// IsHarmfulWhenLate reports whether an upstream must drop r once its sender has moved. After a freeze, a renewal
-// would extend a lease whose client may have died since, and an unnumbered write would follow later ones.
-func (r *Request) IsHarmfulWhenLate() bool {
-	return r.Kind == KindRenew || (r.Kind.IsWrite() && r.Number.SessionID == 0)
-}
+// IsHarmfulWhenLate reports whether an upstream must answer r with FormRetry once its sender has moved.
+// After a freeze, a renewal would extend a lease whose client may have died since.
+func (r *Request) IsHarmfulWhenLate() bool { return r.Kind == KindRenew }
+
+// IsUnnumberedWrite reports whether an upstream must refuse r with ErrSessionTableFull, because apply could not order
+// it. A proxy of release 0.4 sends such writes while the cluster grants it no session.
+func (r *Request) IsUnnumberedWrite() bool { return r.Kind.IsWrite() && r.Number.SessionID == 0 }
 
 var (
 	errMalformed   = status.Error(codes.InvalidArgument, "quorate: batch message is malformed")

@@ -26,7 +26,6 @@ const (
 	// FormRetry means that this copy of the request has no known outcome.
 	FormRetry
 	// FormUnknownSession means that apply did not execute this copy, because its session has ended.
-	// For an unnumbered write it means that the upstream dropped this copy.
 	FormUnknownSession
 	// FormSeparate means that the response is too large for the stream. A read must be sent again as
 	// a call of its own. For a write, the body is the request of FetchMethod.
@@ -39,7 +38,7 @@ const (
 //	formHeader | ClusterID | MemberID | Term (varints), which apply to the following responses
 //
 // Differences are to the stream's previous response. Only FormMessage and FormKeyValue have a header,
-// and a shorter encoding from Version2 on; see flagCompact.
+// and a shorter encoding; see flagCompact.
 type Response struct {
 	Form   Form
 	Header wire.Header
@@ -70,14 +69,6 @@ func IsReplicaFailure(err error) bool {
 // NewErrorResponse returns the FormError of err.
 func NewErrorResponse(err error) Response {
 	return Response{Form: FormError, Body: wire.AppendStatus(nil, err)}
-}
-
-// NewDroppedResponse answers a request that is dropped because of IsHarmfulWhenLate. The first proxy sends it again.
-func NewDroppedResponse(kind Kind) Response {
-	if kind.IsWrite() {
-		return Response{Form: FormUnknownSession}
-	}
-	return Response{Form: FormRetry}
 }
 
 // GetError returns the status error of a FormError.
@@ -120,9 +111,8 @@ type responseState struct {
 	header    wire.Header
 	// The sender uses only the endPosition of dictionary.
 	dictionary dictionary
-	// isCompact and index, which may be nil, are the sender's.
-	isCompact bool
-	index     *dictionaryIndex
+	// index is the sender's, and may be nil.
+	index *dictionaryIndex
 	// flagsOffset and bodyOffset locate the response that awaits finishResponse. bodyOffset is 0 if there is none.
 	flagsOffset, bodyOffset int
 }
@@ -136,7 +126,7 @@ func (s *responseState) appendResponse(message []byte, requestID uint64, respons
 		message = binary.AppendUvarint(append(message, byte(formHeader)), header.ClusterID)
 		message = binary.AppendUvarint(binary.AppendUvarint(message, header.MemberID), header.Term)
 	}
-	if s.isCompact && response.Form <= FormKeyValue {
+	if response.Form <= FormKeyValue {
 		return s.appendCompactResponse(message, requestID, response)
 	}
 	message = binary.AppendVarint(append(message, byte(response.Form)), int64(requestID-s.requestID))

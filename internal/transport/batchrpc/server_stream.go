@@ -1,6 +1,7 @@
 package batchrpc
 
 import (
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type ServerStream struct {
 	message                    []byte
 	unansweredCount            int
 	isFlushScheduled, isPaused bool
+	isClosed                   bool
 	// backlogBytes were queued since the transport was last seen to be writable.
 	backlogBytes int
 	rate         responseRate
@@ -44,16 +46,23 @@ type ServerStream struct {
 	timedReadTime time.Duration
 }
 
-// NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
-func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
-	return func(_ *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
-		s := &ServerStream{Transport: transport, meter: meter}
-		s.decoder = requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost(), connection: transport}
-		s.Version = readStreamVersion(transport)
-		if s.Version >= Version2 {
-			s.encoder.isCompact = true
-			rpc.ShortenRetransmissionTimeout(transport)
+// NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream that it accepts.
+// It logs the refusal of an older proxy, which itself only connects again.
+func NewStreamHandler(meter *LoadMeter, logger *slog.Logger, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
+	const logInterval = 10 * time.Second
+	var nextLogTime atomic.Int64
+	return func(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
+		version, err := readStreamVersion(transport)
+		if err != nil {
+			if now := flushQueue.GetPollTime(); int64(now) >= nextLogTime.Load() {
+				nextLogTime.Store(int64(now + logInterval))
+				logger.Warn("refused a proxy", "host", transport.GetRemoteHost(), "error", err)
+			}
+			return rpc.NewRefusingHandler(err)(flushQueue, transport)
 		}
+		s := &ServerStream{Transport: transport, Version: version, meter: meter}
+		s.decoder = requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost(), connection: transport}
+		rpc.ShortenRetransmissionTimeout(transport)
 		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s

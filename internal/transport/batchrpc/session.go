@@ -3,13 +3,13 @@ package batchrpc
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -19,16 +19,14 @@ const (
 	// The delay before unanswered writes are sent again doubles from minResendDelay to maxResendDelay.
 	minResendDelay = time.Millisecond
 	maxResendDelay = 64 * time.Millisecond
-	// registrationInterval separates the attempts to register with a cluster that grants no session.
-	registrationInterval = 5 * time.Second
 	// maxIdleTime is session.IdleTimeout minus a margin for the delay of a write and for clock drift.
 	maxIdleTime = 10*time.Minute - 15*time.Second
-	// MaxUnnumberedDelay is the age at which a replica drops an unnumbered write instead of proposing
-	// it. A replica that is cut off does not learn that the sender has moved.
-	MaxUnnumberedDelay = 500 * time.Millisecond
-	// unnumberedWriteLifetime exceeds MaxUnnumberedDelay plus the default election timeout, after which a replica withdraws a proposal.
-	unnumberedWriteLifetime = 2 * time.Second
 )
+
+// ErrSessionTableFull refuses a write of a proxy to which the cluster grants no session.
+var ErrSessionTableFull = status.Error(codes.ResourceExhausted,
+	"quorate: the proxy has no write session, because the cluster has 65536 of them or its user 32768; "+
+		"a session ends after 10 minutes without a write")
 
 // SessionEnvironment supplies the transport and the randomness of a Session.
 type SessionEnvironment struct {
@@ -47,12 +45,8 @@ type Session struct {
 	environment SessionEnvironment
 
 	// Writes have consecutive ordinals, across registrations. startedCount is the next one, and settledCount that of the first
-	// element of writes. No write below decidedCount can take effect any more. It lags behind settledCount while copies are lost.
+	// element of writes. No write below decidedCount can take effect any more. It lags behind settledCount until InheritWrites has finished.
 	startedCount, settledCount, decidedCount atomic.Uint64
-	// canceledCount is one above the highest ordinal of a canceled write.
-	canceledCount atomic.Uint64
-	// upstreamClusterID is the argument of SetUpstreamCluster.
-	upstreamClusterID atomic.Uint64
 	writeRevision
 
 	mutex sync.Mutex
@@ -62,11 +56,10 @@ type Session struct {
 	id, secret, nextSequence uint64
 	// lastWriteTime is that of the latest StartWrite.
 	lastWriteTime time.Duration
-	// clusterID is that of the latest registration, or 0 if that got no session. Only that cluster executes a numbered write.
+	// clusterID is that of the latest registration. Only that cluster executes a numbered write.
 	clusterID uint64
-	// firstID is the FirstSessionID of further registrations. If lacksRuns, the cluster has just rejected that field.
-	firstID   uint64
-	lacksRuns bool
+	// firstID is the FirstSessionID of further registrations.
+	firstID uint64
 	// writes starts with the oldest unsettled write. The first sentCount need no further copy.
 	writes    queue[*Write]
 	sentCount int
@@ -78,11 +71,9 @@ type Session struct {
 	retainedOutcomes queue[*RetainedOutcome]
 	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
 	refusedClients map[uint64]bool
-	// lostCopyCount counts the unnumbered writes that failed with an unknown outcome within unnumberedWriteLifetime.
-	// The writes of the former process count as one.
-	lostCopyCount int
-	// isUnnumbered is set while the cluster grants no session. Each write is then sent once.
-	isUnnumbered, isRegistering, isResendScheduled bool
+	// inheritedHoldCount counts the reasons for which a write of the former process can still take effect.
+	inheritedHoldCount               int
+	isRegistering, isResendScheduled bool
 }
 
 // DeferredRead is a read that waits for a write. It gets RunFlush when it may be sent, or FormRetry from FailCalls.
@@ -112,7 +103,7 @@ type WriteHandler interface {
 	CheckAfterTakeover() error
 }
 
-// Write is a write of a Session. It is settled once no copy of it can take effect, or, if it is unnumbered, once it is answered.
+// Write is a write of a Session. It is settled once no copy of it can take effect.
 type Write struct {
 	session    *Session
 	request    Request
@@ -139,17 +130,12 @@ type writeCopy struct {
 	generation uint64
 	// isRefused makes the copy a no-op. It is still sent, because the write starts over if the session has ended with its cluster.
 	isRefused bool
-	// clusterID is the upstreamClusterID before CheckCluster. An unnumbered copy is a no-op for any other cluster.
-	clusterID uint64
 }
 
 // NewSession returns a Session that registers with its first write.
 func NewSession(environment SessionEnvironment) *Session {
 	return &Session{environment: environment, record: new(WriteRecord), secret: environment.GenerateSecret(), refusedClients: map[uint64]bool{}}
 }
-
-// SetUpstreamCluster must follow each change of the cluster that CheckCluster(0) compares, and precede the first request to that cluster.
-func (s *Session) SetUpstreamCluster(clusterID uint64) { s.upstreamClusterID.Store(clusterID) }
 
 // StartWrite sends request, whose body must not change afterwards. It never calls HandleResponse itself.
 // A write that is abandoned before it gets its position among the others is sent only as a no-op.
@@ -175,14 +161,7 @@ func (s *Session) endIdleRegistrationLocked(now time.Duration) {
 }
 
 // Cancel makes all further copies no-ops. It takes no lock.
-func (w *Write) Cancel() {
-	w.isCanceled.Store(true)
-	for counter := &w.session.canceledCount; ; {
-		if count := counter.Load(); count > w.ordinal || counter.CompareAndSwap(count, w.ordinal+1) {
-			return
-		}
-	}
-}
+func (w *Write) Cancel() { w.isCanceled.Store(true) }
 
 // HasUnsettledWrite reports whether any write can still take effect.
 func (s *Session) HasUnsettledWrite() bool {
@@ -227,44 +206,24 @@ func (s *Session) FailCalls(flushQueue *rpc.FlushQueue, err error) {
 	failExchanges(flushQueue, reads)
 }
 
-// hasAbandonedCopyLocked reports whether an unnumbered write can still take effect although its client may
-// have repeated it. Apply cannot order such a write, so later writes wait for it here.
-func (s *Session) hasAbandonedCopyLocked() bool {
-	isAbandoned := func(write *Write) bool {
-		return write.copyCount > 0 && write.sessionID == 0 && !write.isSettled && write.isCanceled.Load()
-	}
-	return s.lostCopyCount > 0 || (s.id == 0 && s.settledCount.Load() < s.canceledCount.Load() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
-}
-
-func (s *Session) recordLostCopyLocked(flushQueue *rpc.FlushQueue) {
-	s.lostCopyCount++
-	flushQueue.RunAfter(unnumberedWriteLifetime, s.releaseLostCopy)
-}
-
-func (s *Session) releaseLostCopy(flushQueue *rpc.FlushQueue) {
-	s.mutex.Lock()
-	s.lostCopyCount--
-	s.finishUpdate(flushQueue, nil, nil)
-}
-
 func (s *Session) sendWritesLocked(flushQueue *rpc.FlushQueue) {
-	if s.hasAbandonedCopyLocked() {
+	if s.inheritedHoldCount > 0 {
 		return
 	}
 	writes := s.writes.getItems()
 	for ; s.sentCount < len(writes) && !s.isRegistering && !s.isResendScheduled; s.sentCount++ {
 		write := writes[s.sentCount]
-		if wasSentUnnumbered := write.copyCount > 0 && write.sessionID == 0; write.isSettled || wasSentUnnumbered {
+		if write.isSettled {
 			continue
 		}
-		if write.sessionID == 0 && s.id == 0 && !s.isUnnumbered {
+		if write.sessionID == 0 && s.id == 0 {
 			if writes[0].sessionID != 0 {
 				// That write of the ended session may have to start over too, and must then be the first.
 				return
 			}
 			s.isRegistering = true
 			s.environment.Send(flushQueue, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), Registration: wire.Registration{
-				SocketName: s.environment.SocketName, Secret: s.secret, HasRun: !s.lacksRuns, AddressName: s.environment.AddressName, FirstSessionID: s.firstID,
+				SocketName: s.environment.SocketName, Secret: s.secret, HasRun: true, AddressName: s.environment.AddressName, FirstSessionID: s.firstID,
 			}})
 			return
 		}
@@ -273,23 +232,21 @@ func (s *Session) sendWritesLocked(flushQueue *rpc.FlushQueue) {
 }
 
 func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
-	if write.copyCount++; write.copyCount == 1 && s.id != 0 {
-		write.sessionID, write.secret, write.sequence = s.id, s.secret, s.nextSequence
-		s.nextSequence++
-	}
-	clusterID := s.upstreamClusterID.Load()
+	write.copyCount++
 	if write.copyCount == 1 {
+		write.sessionID = s.id
+		write.secret = s.secret
+		write.sequence = s.nextSequence
+		s.nextSequence++
 		write.refusal = s.checkWriteLocked(write)
 	}
 	transmission := &write.firstCopy
 	if transmission.write != nil {
 		transmission = new(writeCopy)
 	}
-	*transmission = writeCopy{write: write, generation: s.generation, isRefused: write.refusal != nil, clusterID: clusterID}
-	if write.sessionID != 0 {
-		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
-		transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
-	}
+	*transmission = writeCopy{write: write, generation: s.generation, isRefused: write.refusal != nil}
+	transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
+	transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
 	s.environment.Send(flushQueue, transmission)
 }
 
@@ -307,22 +264,10 @@ func (s *Session) checkWriteLocked(write *Write) error {
 
 func (c *writeCopy) GetRequest() Request {
 	request := c.write.request
-	if request.Number = c.number; c.write.isCanceled.Load() || c.isRefused || c.hasLeftCluster() {
+	if request.Number = c.number; c.write.isCanceled.Load() || c.isRefused {
 		request.Kind, request.Body = KindNoOp, nil
 	}
 	return request
-}
-
-func (c *writeCopy) hasLeftCluster() bool {
-	return c.number.SessionID == 0 && c.clusterID != c.write.session.upstreamClusterID.Load()
-}
-
-// resendUnnumberedLocked replaces c, which has not been executed. The cluster or the owner of the record may have changed since its check.
-func (c *writeCopy) resendUnnumberedLocked(flushQueue *rpc.FlushQueue) {
-	s := c.write.session
-	clusterID := s.upstreamClusterID.Load()
-	c.write.refusal = s.checkWriteLocked(c.write)
-	s.environment.Send(flushQueue, &writeCopy{write: c.write, isRefused: c.write.refusal != nil, clusterID: clusterID})
 }
 
 var outcomeUnknown = NewErrorResponse(rpctypes.ErrGRPCTimeoutDueToConnectionLost)
@@ -333,12 +278,6 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID || c.number.Secret != write.secret:
-	case response.Form == FormUnknownSession && write.sessionID == 0,
-		response.Form == FormError && c.hasLeftCluster() && errors.Is(response.GetError(), rpctypes.ErrGRPCRequestTooManyRequests):
-		c.resendUnnumberedLocked(flushQueue)
-	case response.Form == FormRetry && write.sessionID == 0:
-		s.recordLostCopyLocked(flushQueue)
-		fallthrough
 	case response.Form == FormUnknownSession && write.copyCount > 1:
 		handlers, response = write.settleLocked(handlers, &outcomeUnknown), &outcomeUnknown
 	case response.Form == FormRetry:
@@ -350,7 +289,7 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 	case c.isRefused:
 		handlers, response = write.settleLocked(handlers, response), new(NewErrorResponse(write.refusal))
 	default:
-		if response.Form == FormSeparate && write.sessionID != 0 && write.handler != nil {
+		if response.Form == FormSeparate && write.handler != nil {
 			write.retainedOutcome = &RetainedOutcome{Number: c.number}
 			write.handler.RetainOutcome(write.retainedOutcome)
 		}
@@ -388,7 +327,7 @@ func (s *Session) finishUpdate(flushQueue *rpc.FlushQueue, handlers []WriteHandl
 		}
 		return write.isSettled
 	})
-	if settledCount := s.settledCount.Add(uint64(removedCount)); s.lostCopyCount == 0 {
+	if settledCount := s.settledCount.Add(uint64(removedCount)); s.inheritedHoldCount == 0 {
 		s.decidedCount.Store(settledCount)
 	}
 	s.recordSettledLocked()
@@ -445,27 +384,22 @@ func (r *registration) HandleResponse(flushQueue *rpc.FlushQueue, response *Resp
 	s := r.write.session
 	var handlers []WriteHandler
 	s.mutex.Lock()
-	s.isRegistering, s.lacksRuns = false, r.HasRun && response.Form == FormError && errors.Is(response.GetError(), wire.ErrMalformed)
-	switch {
-	case s.lacksRuns:
-	case response.Form == FormError:
-		handlers, s.refusedClients[r.write.request.Caller.ClientID] = r.write.settleLocked(nil, response), true
-	case response.Form == FormMessage:
+	s.isRegistering = false
+	sessionID, _ := binary.Uvarint(response.Body)
+	if response.Form == FormMessage && sessionID == 0 {
+		response = new(NewErrorResponse(ErrSessionTableFull))
+	}
+	switch response.Form {
+	case FormError:
+		handlers = r.write.settleLocked(nil, response)
+		s.refusedClients[r.write.request.Caller.ClientID] = true
+	case FormMessage:
 		clear(s.refusedClients)
-		s.id, _ = binary.Uvarint(response.Body)
-		if s.clusterID = 0; s.id != 0 {
-			s.clusterID = response.Header.ClusterID
-		}
+		s.id = sessionID
+		s.clusterID = response.Header.ClusterID
+		s.nextSequence = 0
+		s.firstID = min(cmp.Or(s.firstID, s.id), s.id)
 		s.record.StoreWrites(PendingWrites{SessionID: s.id, Secret: s.secret})
-		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
-			flushQueue.RunAfter(registrationInterval, func(flushQueue *rpc.FlushQueue) {
-				s.mutex.Lock()
-				s.isUnnumbered = false
-				s.finishUpdate(flushQueue, nil, nil)
-			})
-		} else if r.HasRun {
-			s.firstID = min(cmp.Or(s.firstID, s.id), s.id)
-		}
 	default:
 		s.scheduleResendLocked(flushQueue)
 	}

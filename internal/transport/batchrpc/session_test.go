@@ -1,6 +1,7 @@
 package batchrpc
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,34 +34,31 @@ func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
-	var sent []Exchange
-	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
-	session.isUnnumbered = true
-	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
-	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
-		t.Fatalf("%d requests were sent, expected the put twice", len(sent))
-	}
+type errorRecorder struct {
+	ignoringHandler
+	err error
 }
 
-func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
+func (r *errorRecorder) HandleResponse(_ *rpc.FlushQueue, response *Response) {
+	r.err = response.GetError()
+}
+
+func TestFullSessionTableRefusesWrite(t *testing.T) {
 	var sent []Exchange
-	var expireCopy func(*rpc.FlushQueue)
-	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.RunFlush }}
 	session := NewSession(SessionEnvironment{
 		Send:           func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) },
 		GenerateSecret: func() uint64 { return 1 },
 	})
-	session.isUnnumbered = true
-	var first ignoringHandler
+	var first errorRecorder
 	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindPut, Caller: &Caller{}}, &first)
-	first.canceler.Cancel()
-	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
-	if sent[0].HandleResponse(simulation.NewFlushQueue(), &Response{Form: FormRetry}); len(sent) != 1 {
-		t.Fatalf("%d requests were sent while the canceled put could take effect, expected 1", len(sent))
+	sent[0].HandleResponse(nil, &Response{Form: FormMessage, Body: []byte{0}})
+	if !errors.Is(first.err, ErrSessionTableFull) || len(sent) != 1 || session.HasUnsettledWrite() {
+		t.Fatalf("error is %v after %d requests, expected ErrSessionTableFull after the registration", first.err, len(sent))
 	}
-	if expireCopy(nil); len(sent) != 2 || sent[1].GetRequest().Kind != KindDelete {
-		t.Fatalf("%d requests were sent, expected the put and the delete", len(sent))
+	session.StartWrite(new(rpc.FlushQueue), Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
+	sent[1].HandleResponse(nil, &Response{Form: FormMessage, Body: []byte{7}})
+	if request := sent[2].GetRequest(); request.Kind != KindDelete || request.Number.SessionID != 7 {
+		t.Fatalf("request is %+v, expected the delete in session 7", request)
 	}
 }
 
@@ -85,23 +83,6 @@ type recordingRead struct {
 }
 
 func (r *recordingRead) RunFlush(*rpc.FlushQueue) { r.hasRun = true }
-
-func TestReadWaitsForLostUnnumberedWrite(t *testing.T) {
-	var sent Exchange
-	var expireCopy func(*rpc.FlushQueue)
-	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.RunFlush }}
-	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = next }, GenerateSecret: func() uint64 { return 1 }})
-	session.isUnnumbered = true
-	flushQueue, read := simulation.NewFlushQueue(), new(recordingRead)
-	session.StartWrite(flushQueue, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
-	if sent.HandleResponse(flushQueue, &Response{Form: FormRetry}); !session.DeferRead(read) {
-		t.Fatal("a read may be sent while the lost put can take effect")
-	}
-	expireCopy(flushQueue)
-	if flushQueue.Flush(); !read.hasRun || session.DeferRead(read) {
-		t.Fatal("reads still wait after the lifetime of the lost put")
-	}
-}
 
 func TestWriteAfterIdleTimeoutRegistersAgain(t *testing.T) {
 	for _, testCase := range []struct {

@@ -14,17 +14,16 @@ const ReplicaTier = 1
 // Status is the response of wire.ProbeMethod.
 type Status struct {
 	Header wire.Header
-	// LogTime lets a proxy of the first release detect expired tokens.
+	// LogTime is the applied log time of the replica.
 	LogTime time.Duration
 	// Tier is 1 for a replica, and one more than its upstream's for a proxy.
-	// It is 0 for a replica of a release without the batch protocol.
 	Tier int64
 	// Load and ReadLatency are those of a LoadMeter.
 	Load        int64
 	ReadLatency time.Duration
 	// AuthEpoch changes whenever all tokens become invalid. It is 0 while auth is disabled.
 	AuthEpoch int64
-	// LeaderAddress is empty while the cluster grants no sessions, because unnumbered writes must not change their path.
+	// LeaderAddress is the client address of the leader, if that is known.
 	LeaderAddress string
 	// MemberAddresses holds the client address of each replica.
 	MemberAddresses []string
@@ -77,7 +76,7 @@ func (s *Status) Encode() []byte {
 
 // DecodeStatus is the inverse of Encode.
 func DecodeStatus(message []byte) (*Status, error) {
-	s := &Status{Version: Version1}
+	s := new(Status)
 	reader := wire.NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {

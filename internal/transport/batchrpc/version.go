@@ -3,6 +3,9 @@ package batchrpc
 import (
 	"strconv"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quorate/internal/transport/rpc"
 )
 
@@ -11,35 +14,44 @@ import (
 type Version int64
 
 const (
-	// Version1 is the protocol of commit 5c152d4, which states no version.
-	Version1 Version = iota + 1
-	// Version2 adds the deadlines of reads, and references to earlier responses.
-	Version2
+	// VersionDeadlines has the deadlines of reads and compact responses. Releases 0.3 and 0.4 state it.
+	VersionDeadlines Version = 2
+	// VersionCoordination is that of release 0.5.
+	VersionCoordination Version = 3
 	// CurrentVersion is the newest version that this program supports.
-	CurrentVersion = Version2
+	CurrentVersion = VersionCoordination
 )
 
-const versionMetadataKey = "quorate-batch-version"
+const (
+	versionMetadataKey = "quorate-batch-version"
+	// probedClusterMetadataKey has the cluster that the upstream reported first on a stream's connection, in
+	// hexadecimal. Every proxy since release 0.4 sends it.
+	probedClusterMetadataKey = "quorate-probed-cluster-id"
+)
 
-// probedClusterMetadataKey has the cluster that the upstream reported first on a stream's connection, in hexadecimal.
-const probedClusterMetadataKey = "quorate-probed-cluster-id"
+// ErrProxyTooOld refuses the stream of a proxy that predates release 0.4.
+var ErrProxyTooOld = status.Error(codes.FailedPrecondition,
+	"quorate: the proxy runs release 0.3 or earlier, which release 0.5 does not serve: upgrade that proxy")
 
-func newExchangeMethod(upstream Upstream) *rpc.Method {
-	return rpc.NewMethod(ExchangeMethod, versionMetadataKey, strconv.Itoa(int(CurrentVersion)), probedClusterMetadataKey, strconv.FormatUint(upstream.GetProbedClusterID(), 16))
-}
-
-// GetProbedClusterID returns the sender's Upstream.GetProbedClusterID, or 0 if it has an earlier release.
-func (s *ServerStream) GetProbedClusterID() uint64 {
-	clusterID, _ := strconv.ParseUint(s.Transport.GetMetadata(probedClusterMetadataKey), 16, 64)
-	return clusterID
+// BuildHandshakeMetadata returns the keys and values with which a proxy opens ExchangeMethod.
+func BuildHandshakeMetadata(probedClusterID uint64) []string {
+	return []string{
+		versionMetadataKey, strconv.Itoa(int(CurrentVersion)),
+		probedClusterMetadataKey, strconv.FormatUint(probedClusterID, 16),
+	}
 }
 
 // negotiateVersion returns the newest version that this program and a peer that states peerVersion both support.
 func negotiateVersion(peerVersion uint64) Version {
-	return max(Version(min(peerVersion, uint64(CurrentVersion))), Version1)
+	return Version(min(peerVersion, uint64(CurrentVersion)))
 }
 
-func readStreamVersion(info rpc.CallInfo) Version {
+// readStreamVersion returns the version of a stream, or ErrProxyTooOld.
+func readStreamVersion(info rpc.CallInfo) (Version, error) {
 	peerVersion, _ := strconv.ParseUint(info.GetMetadata(versionMetadataKey), 10, 64)
-	return negotiateVersion(peerVersion)
+	version := negotiateVersion(peerVersion)
+	if version < VersionDeadlines || info.GetMetadata(probedClusterMetadataKey) == "" {
+		return 0, ErrProxyTooOld
+	}
+	return version, nil
 }

@@ -10,7 +10,8 @@ const maxPendingWrites = 1 << 24
 type WriteRecord struct {
 	sessionID, secret          atomic.Uint64
 	firstSequence, endSequence atomic.Uint64
-	hasUnnumbered              atomic.Bool
+	// hasUnnumbered originates only in a proxy of release 0.4.
+	hasUnnumbered atomic.Bool
 	// The session stores a write before it loads isTakenOver, and TakeOver stores isTakenOver before
 	// it loads the writes. So the next process knows a write, or the session knows that it does not.
 	isTakenOver atomic.Bool
@@ -51,11 +52,7 @@ func (r *WriteRecord) StoreWrites(pending PendingWrites) {
 
 // recordSentLocked precedes the first copy of write. It returns false if the next process may not know write.
 func (s *Session) recordSentLocked(write *Write) (isKnown bool) {
-	if write.sessionID == 0 {
-		s.record.hasUnnumbered.Store(true)
-	} else {
-		s.record.endSequence.Store(write.sequence + 1)
-	}
+	s.record.endSequence.Store(write.sequence + 1)
 	return !s.record.isTakenOver.Load()
 }
 
@@ -65,10 +62,10 @@ func (s *Session) recordSettledLocked() {
 	isOldestNumbered := len(writes) > 0 && writes[0].sessionID != 0
 	if isOldestNumbered {
 		s.record.firstSequence.Store(writes[0].sequence)
-	} else if len(writes) == 0 && s.lostCopyCount == 0 {
+	} else if len(writes) == 0 && s.inheritedHoldCount == 0 {
 		s.record.firstSequence.Store(s.record.endSequence.Load())
 	}
-	if s.lostCopyCount == 0 && (isOldestNumbered || len(writes) == 0) {
+	if s.inheritedHoldCount == 0 {
 		s.record.hasUnnumbered.Store(false)
 	}
 }

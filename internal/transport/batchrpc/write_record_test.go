@@ -81,15 +81,12 @@ func TestNextProcessUsesUpNumbersOfPendingWrites(t *testing.T) {
 }
 
 func TestNextProcessWaitsOnlyForPendingUnnumberedWrite(t *testing.T) {
-	former := startRecordedProcess(PendingWrites{})
-	former.startPuts(1)
-	former.answerLastRequest(Response{Form: FormMessage})
-	next := startRecordedProcess(former.record.TakeOver())
+	next := startRecordedProcess(PendingWrites{HasUnnumbered: true})
 	if !next.HasUnsettledWrite() {
 		t.Fatal("a read may be sent while the unnumbered write of the former process can take effect")
 	}
 	next.timer.RunFlush(next.flushQueue)
-	if former.answerLastRequest(Response{Form: FormMessage}); next.HasUnsettledWrite() || startRecordedProcess(former.record.TakeOver()).HasUnsettledWrite() {
+	if next.HasUnsettledWrite() || startRecordedProcess(next.record.TakeOver()).HasUnsettledWrite() {
 		t.Error("reads wait although no write can take effect")
 	}
 }

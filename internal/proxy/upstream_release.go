@@ -1,0 +1,37 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
+)
+
+var errUpstreamTooOld = errors.New("the upstream runs release 0.3 or earlier, expected 0.4 or later: " +
+	"upgrade the replicas first, then rack proxies, then host proxies")
+
+// foreignProbeMethod is a probe for cluster ID 0, which no cluster has.
+var foreignProbeMethod = rpc.NewMethod(wire.ProbeMethod, outcome.ClusterIDMetadataKey, "0")
+
+// checkUpstreamRelease returns errUpstreamTooOld unless the upstream of l runs release 0.4 or later.
+// Releases 0.3 and 0.4 state the same version, but only 0.4 refuses a call that names another cluster.
+func checkUpstreamRelease(ctx context.Context, l *link) error {
+	if l.status.Version > batchrpc.VersionDeadlines {
+		return nil
+	}
+	if l.status.Version < batchrpc.VersionDeadlines {
+		return errUpstreamTooOld
+	}
+	_, err := l.conn.CallAndWait(ctx, foreignProbeMethod, nil)
+	switch {
+	case err == nil:
+		return errUpstreamTooOld
+	case outcome.IsOtherCluster(err):
+		return nil
+	default:
+		return err
+	}
+}
