@@ -5,14 +5,12 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
-	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
@@ -50,8 +48,7 @@ func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Me
 	token := testutil.RequireResult(client.Authenticate(ctx, "root", "password"))(t).Token
 	// exchangeMessage sends one request as a proxy does, for a caller with token.
 	exchangeMessage := func(token string, header, body []byte) (response []byte) {
-		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-		stream := testutil.RequireResult(client.ActiveConnection().NewStream(ctx, description, batchrpc.ExchangeMethod, grpc.ForceCodec(grpcbridge.RawCodec{})))(t)
+		stream := openExchange(t, client.ActiveConnection())
 		caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
 		testutil.RequireNoError(t, stream.SendMsg(new(protowire.AppendBytes(append(caller, header...), body))))
 		testutil.RequireNoError(t, stream.RecvMsg(&response))
