@@ -18,7 +18,7 @@ const (
 //
 //	flags | ModRevision (zigzag difference) | shared key length | key length, if deltaHasKeyLength | the rest of the key
 //	ModRevision - CreateRevision and Version, if deltaHasVersion
-//	length and Value, if deltaHasValue | Lease (8 bytes), if deltaHasLease
+//	length and Value, if deltaHasValue | Lease (8 bytes), if deltaHasLease | ContenderState, if deltaHasContenderState
 //
 // Numbers are varints. Differences, the shared part of the key and the default of its length refer to the preceding key-value.
 const (
@@ -30,6 +30,8 @@ const (
 	deltaHasVersion
 	deltaHasValue
 	deltaHasLease
+	// deltaHasContenderState needs FeedContenderStateKey.
+	deltaHasContenderState
 )
 
 const deltaEventsField = 13
@@ -80,7 +82,9 @@ func (b *deltaBase) appendKeyValue(buffer []byte, keyValue *kv.KeyValue, flags b
 		flags |= deltaHasVersion
 	}
 	flags |= selectFlag(len(key) != len(b.key), deltaHasKeyLength) | selectFlag(len(keyValue.Value) > 0, deltaHasValue) | selectFlag(keyValue.Lease != 0, deltaHasLease)
-	buffer = binary.AppendUvarint(binary.AppendVarint(append(buffer, flags), keyValue.ModRevision-b.modRevision), uint64(sharedBytes))
+	flags |= selectFlag(keyValue.ContenderState != 0, deltaHasContenderState)
+	buffer = binary.AppendUvarint(buffer, uint64(flags))
+	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, keyValue.ModRevision-b.modRevision), uint64(sharedBytes))
 	if flags&deltaHasKeyLength != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(len(key)))
 	}
@@ -92,6 +96,9 @@ func (b *deltaBase) appendKeyValue(buffer []byte, keyValue *kv.KeyValue, flags b
 	}
 	if flags&deltaHasLease != 0 {
 		buffer = protowire.AppendFixed64(buffer, uint64(keyValue.Lease))
+	}
+	if flags&deltaHasContenderState != 0 {
+		buffer = append(buffer, byte(keyValue.ContenderState))
 	}
 	b.key, b.modRevision = key, keyValue.ModRevision
 	return buffer
@@ -121,6 +128,9 @@ func (b *deltaBase) readKeyValue(scanner *Scanner, keyValue *kv.KeyValue) (flags
 	}
 	if flags&deltaHasLease != 0 {
 		keyValue.Lease = int64(scanner.ReadFixed64())
+	}
+	if flags&deltaHasContenderState != 0 {
+		keyValue.ContenderState = decodeContenderState(scanner.ReadVarint())
 	}
 	return flags
 }

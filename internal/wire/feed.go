@@ -83,6 +83,8 @@ type FeedRequest struct {
 	ExcludesPut, ExcludesDelete, IsMeasurement, IsBulk bool
 	// AllowsGaps means that the proxy would evict the range's new events unused. It holds until the range's next fetch.
 	AllowsGaps bool
+	// OmitsContenderState applies to a measurement for a proxy without FeedContenderStateKey.
+	OmitsContenderState bool
 }
 
 // Append appends the encoding of r.
@@ -95,13 +97,14 @@ func (r *FeedRequest) Append(buffer []byte) []byte {
 	if r.AllowsGaps {
 		buffer = append(protowire.AppendTag(buffer, 16, protowire.VarintType), 1)
 	}
+	buffer = AppendExtension(buffer, 18, protowire.EncodeBool(r.OmitsContenderState))
 	return r.TokenProof.appendField(AppendBool(AppendBool(buffer, 14, r.IsMeasurement), 15, r.IsBulk), 17)
 }
 
-// flatMessage holds the last value of each field with a number up to 17.
+// flatMessage holds the last value of each field with a number up to 18.
 type flatMessage struct {
-	integers [18]int64
-	strings  [18][]byte
+	integers [19]int64
+	strings  [19][]byte
 }
 
 func (m *flatMessage) decodeFields(message []byte) error {
@@ -128,7 +131,7 @@ func (r *FeedRequest) Decode(message []byte) error {
 		NeedsBarrier: m.integers[7] != 0, IsKnownCaller: m.integers[8] != 0,
 		FetchID: m.integers[9], From: kv.Position{Revision: m.integers[10], EventIndex: m.integers[11]},
 		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0, IsBulk: m.integers[15] != 0,
-		AllowsGaps: m.integers[16] != 0, TokenProof: decodeTokenProof(m.strings[17]),
+		AllowsGaps: m.integers[16] != 0, TokenProof: decodeTokenProof(m.strings[17]), OmitsContenderState: m.integers[18] != 0,
 	}
 	if r.Kind == FeedFetch && (r.FetchID == 0 || r.From.Revision <= 0 || r.From.EventIndex < 0) {
 		return ErrMalformed

@@ -59,12 +59,12 @@ func (h *Header) mergeFields(message []byte) error {
 
 // GetEventSize returns the number of bytes that AppendEvent appends.
 func GetEventSize(event *kv.Event, hasPrevious bool) int {
-	size := 1 + protowire.SizeBytes(GetKeyValueSize(&event.KeyValue))
+	size := 1 + protowire.SizeBytes(getEventKeyValueSize(&event.KeyValue))
 	if event.IsDelete {
 		size += getIntSize(1)
 	}
 	if hasPrevious && event.Previous.Version != 0 {
-		size += 1 + protowire.SizeBytes(GetKeyValueSize(&event.Previous))
+		size += 1 + protowire.SizeBytes(getEventKeyValueSize(&event.Previous))
 	}
 	return 1 + protowire.SizeBytes(size)
 }
@@ -72,9 +72,9 @@ func GetEventSize(event *kv.Event, hasPrevious bool) int {
 // AppendEvent appends event as an element of WatchResponse.events, with prev_kv if hasPrevious and there is one.
 func AppendEvent(buffer []byte, event *kv.Event, hasPrevious bool) []byte {
 	buffer, offset := BeginMessage(buffer, eventsField)
-	buffer = AppendKeyValue(AppendBool(buffer, 1, event.IsDelete), 2, &event.KeyValue)
+	buffer = appendEventKeyValue(AppendBool(buffer, 1, event.IsDelete), 2, &event.KeyValue)
 	if hasPrevious && event.Previous.Version != 0 {
-		buffer = AppendKeyValue(buffer, 3, &event.Previous)
+		buffer = appendEventKeyValue(buffer, 3, &event.Previous)
 	}
 	return EndMessage(buffer, offset)
 }
@@ -147,6 +147,8 @@ func mergeKeyValue(message []byte, keyValue *kv.KeyValue) error {
 			keyValue.Value = reader.Bytes
 		case 6<<3 | VarintType:
 			keyValue.Lease = int64(reader.Varint)
+		case contenderStateTag:
+			keyValue.ContenderState = decodeContenderState(reader.Varint)
 		}
 	}
 	return reader.GetError()

@@ -92,7 +92,7 @@ func New(upstream Upstream, options Options) *Client {
 	options.Watch.SetDefaults()
 	// One downstream proxy must not use all subscriptions that the upstream allows this one.
 	options.Watch.Limits.WatchesPerProxy /= 2
-	metadataPairs := []string{wire.FeedDeltaKey, wire.FeedDeltaVersion}
+	metadataPairs := []string{wire.FeedDeltaKey, wire.FeedDeltaVersion, wire.FeedContenderStateKey, "true"}
 	if !options.DisablesCompression {
 		metadataPairs = append(metadataPairs, wire.FeedCompressionKey, wire.FeedCompressionZstd)
 	}
@@ -312,7 +312,11 @@ func (c *Client) receiveUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResp
 func (c *Client) appendUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResponse) {
 	c.log.appendBlock(update.Header.Revision, update)
 	c.log.evictBlocks(c.options.HistoryBytes)
-	c.Hub.NotifyChange(flushQueue)
+	if wire.MayHaveContenderState(update.Events) {
+		c.Hub.NotifyGrant(flushQueue)
+	} else {
+		c.Hub.NotifyChange(flushQueue)
+	}
 }
 
 // isFromAnotherCluster also compares revisions, because a cluster that is started again with the same flags has the same ID.

@@ -105,7 +105,7 @@ func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCou
 		c.sendRequest(flushQueue, &wire.FeedRequest{
 			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From, IsBulk: query.IsBulk,
 			ExcludesPut: query.ExcludesPut, ExcludesDelete: query.ExcludesDelete, HasPrevious: query.HasPrevious, IsMeasurement: query.IsMeasurement,
-			AllowsGaps: next.allowsGaps,
+			AllowsGaps: next.allowsGaps, OmitsContenderState: query.OmitsContenderState,
 		})
 	}
 }

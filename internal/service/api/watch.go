@@ -35,8 +35,9 @@ func RegisterWatch(ctx context.Context, router *rpc.Router, b *Backend, options 
 type watchService struct {
 	backend *Backend
 	hub     *watch.Hub
-	// notified belongs to the apply stage.
-	notified watchedState
+	// These fields belong to the apply stage.
+	notified              watchedState
+	notifiedGrantRevision int64
 }
 
 type watchedState struct {
@@ -48,7 +49,12 @@ func (s *watchService) notifyApplied() {
 	b := s.backend
 	if current := (watchedState{b.store.GetRevision(), b.store.GetCompactRevision(), b.getAuthVersion()}); current != s.notified {
 		s.notified = current
-		s.hub.NotifyChange(nil)
+		if grantRevision := b.store.GetLastGrantRevision(); grantRevision != s.notifiedGrantRevision {
+			s.notifiedGrantRevision = grantRevision
+			s.hub.NotifyGrant(nil)
+		} else {
+			s.hub.NotifyChange(nil)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *shard) selectLiveQueue(d *delivery) *rpc.FlushQueue {
 	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.QuantumCost {
 		delay = max(delay, min(time.Duration(watcherCount)*flushDelayPerWatcher, maxFlushDelay))
 	}
-	if delay == 0 || len(d.events) > maxDelayedBytes {
+	if delay == 0 || d.hasGrant || len(d.events) > maxDelayedBytes {
 		return s.flushQueue
 	}
 	if count := len(s.delayedQueues); count == 0 || s.delayedQueues[count-1].sendCount == sendsPerDelayedQueue {

@@ -27,6 +27,8 @@ type feed struct {
 	firstScanRevision int64
 	// replayRevision, if not 0, is the feed's next revision, below the shard's position. Rounds skip the feed, and its requests wait.
 	replayRevision int64
+	// omitsContenderState is set for a proxy without wire.FeedContenderStateKey.
+	omitsContenderState bool
 }
 
 type feedSubscription struct {
@@ -52,6 +54,7 @@ type feedCaller struct {
 func (h *Hub) AcceptFeed(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 	s := &stream{transport: transport}
 	s.feed = &feed{stream: s, subscriptions: map[int64]feedSubscription{}, ranges: map[Selector]feedRange{}, callers: map[string]feedCaller{}}
+	s.feed.omitsContenderState = transport.GetMetadata(wire.FeedContenderStateKey) != "true"
 	return h.addStream(flushQueue, s)
 }
 

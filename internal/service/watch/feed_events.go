@@ -116,6 +116,9 @@ func (f *feed) encodeEvents() (events []byte) {
 		f.copySpans()
 		events = f.update.Events
 	}
+	if f.omitsContenderState && wire.MayHaveContenderState(events) {
+		events = wire.RemoveContenderStates(events)
+	}
 	if f.compressEvents(events, isShared) {
 		return owner.compressed
 	}

@@ -180,6 +180,7 @@ func (f *feed) answerFetch(r *pageRead) {
 		f.updateSuspension(subscription.watcher.group, fetch.AllowsGaps)
 		query := PageQuery{Selector: subscription.watcher.group.Selector, From: fetch.From, IsMeasurement: fetch.IsMeasurement, IsBulk: fetch.IsBulk}
 		query.ExcludesPut, query.ExcludesDelete, query.HasPrevious = fetch.ExcludesPut, fetch.ExcludesDelete, query.HasPrevious && fetch.HasPrevious
+		query.OmitsContenderState = fetch.IsMeasurement && (f.omitsContenderState || fetch.OmitsContenderState)
 		if page = r.readPage(query, owner.position-1); page == nil {
 			return
 		}
@@ -194,6 +195,10 @@ func (f *feed) answerFetch(r *pageRead) {
 		} else {
 			owner.statistics.eventCount.Add(uint64(prefix.eventCount))
 		}
+	}
+	if f.omitsContenderState && wire.MayHaveContenderState(page.Events[:byteCount]) {
+		page = &Page{Events: wire.RemoveContenderStates(page.Events[:byteCount]), IsTransient: true}
+		byteCount = len(page.Events)
 	}
 	// The gaps of a congested feed would otherwise cost it several times the bytes of the updates that they replace.
 	if owner.heldBytes < owner.limits.HeldBytes && byteCount <= owner.limits.PageBytes && f.compressEvents(page.Events[:byteCount], false) {

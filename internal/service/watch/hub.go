@@ -57,6 +57,8 @@ type Hub struct {
 	isStopped atomic.Bool
 	// changeCount counts the calls of NotifyChange.
 	changeCount atomic.Uint64
+	// grantCount counts the calls of NotifyGrant.
+	grantCount atomic.Uint64
 
 	// storePages is shared by the readers of OpenStoreReader.
 	storePages *PageCache

@@ -20,6 +20,8 @@ type PageQuery struct {
 	From kv.Position
 	// IsMeasurement asks for the size of at most one fragment of From's revision, without the events.
 	IsMeasurement bool
+	// OmitsContenderState is that of wire.FeedRequest.
+	OmitsContenderState bool
 	// IsBulk marks a watcher with much to read. It gets full pages, and yields to the others in a proxy's queue of fetches.
 	IsBulk bool
 }

@@ -38,6 +38,7 @@ type liveState struct {
 	parts      [2][]byte
 
 	scanState
+	grantSearch
 }
 
 // delivery holds one group's events of the current round.
@@ -48,6 +49,8 @@ type delivery struct {
 	firstRevision, lastRevision int64
 	// The group's live watchers from index remainingCount on need none of the events.
 	remainingCount int
+	// hasGrant exempts the responses from delayedFlusher. It is set only for a single key.
+	hasGrant bool
 }
 
 func (s *shard) isRoundComplete() bool { return len(s.deliveries) == 0 && s.roundFeedCount == 0 }

@@ -163,6 +163,7 @@ func (s *shard) addGroupEvent(g *group, event *kv.Event) {
 	}
 	d := &s.deliveries[g.deliveryNumber-1]
 	d.eventCount, d.lastRevision = d.eventCount+1, event.ModRevision
+	d.hasGrant = d.hasGrant || g.End == "" && event.IsGrantOrMark()
 	s.pacer.deliveryCount += len(g.liveWatchers)
 	encoding := s.encodeEvent(event, g.HasPrevious).encoding
 	if !s.admitEvent(len(d.events), encoding) {

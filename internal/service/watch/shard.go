@@ -40,7 +40,9 @@ type shard struct {
 	feedCount atomic.Int64
 	// isListening asks Hub.NotifyChange for a quantum.
 	isListening atomic.Bool
-	inboxMutex  sync.Mutex
+	// isListeningForGrants asks Hub.NotifyGrant for one.
+	isListeningForGrants atomic.Bool
+	inboxMutex           sync.Mutex
 	// inbox is bounded by the flow control of the streams.
 	inbox []func()
 	// isScheduled is set from the posting of a quantum until a quantum ends without remaining work.
@@ -176,6 +178,7 @@ func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Eleme
 
 // serveStreams reports whether work remains that needs no event and no timer.
 func (s *shard) serveStreams() (hasMoreWork bool) {
+	s.searchGrants()
 	if s.isRoundDue() {
 		s.startRound()
 	}
@@ -195,7 +198,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams)+len(s.uncheckedStreams)+len(s.closedStreams) > 0 {
 		return true
 	}
-	if flushTime != 0 && flushTime <= s.now {
+	if flushTime != 0 && flushTime <= s.now || s.listenForGrants() {
 		return true
 	}
 	var wakeTime time.Duration
@@ -274,6 +277,7 @@ func (s *shard) replaceReader() {
 	s.reader.Close()
 	s.openReader()
 	s.revisionSamples = nil
+	s.searchPosition = 0
 }
 
 // canHoldPage applies to Watch streams. The other half of the limit is for feeds, which cannot drop their pages.

@@ -165,6 +165,9 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 				return false
 			}
 		}
+		if query.OmitsContenderState {
+			event.RemoveContenderState()
+		}
 		size := wire.GetEventSize(event, query.HasPrevious)
 		if page.EventCount > 0 && page.ByteCount+size > maxBytes {
 			return false

@@ -41,10 +41,11 @@ type stream struct {
 	// lateGrant is nil, or that of a late watch until its resumption. A proxy's upstream accepts an expired token only while it has a grant.
 	lateGrant Grant
 
-	// watchers is sorted by ID. It is empty on a feed.
-	watchers      []*watcher
-	spareWatchers []watcher
-	nextWatchID   int64
+	// watchers is empty on a feed. watcherIndexes is nil, or maps their IDs to their indexes.
+	watchers       []*watcher
+	watcherIndexes map[int64]int
+	spareWatchers  []watcher
+	nextWatchID    int64
 	// futureWatcher is nil, or a watcher whose start revision delays the answer to a progress request.
 	futureWatcher *watcher
 	// requests are answered in order, because clients match created responses by order.
@@ -437,11 +438,8 @@ func (s *stream) addWatcher(r *request) {
 	if r.id == 0 {
 		w.id = s.allocateWatchID()
 	}
-	if s.watchers == nil {
-		s.watchers = make([]*watcher, 0, watchersPerAllocation)
-	}
-	index, _ := s.findWatcher(w.id)
-	s.watchers, s.wasAuthorized = slices.Insert(s.watchers, index, w), true
+	s.insertWatcher(w)
+	s.wasAuthorized = true
 	if !s.isVersion1Proxy {
 		// npm's etcd3 resumes after this header too, where the current revision would skip or repeat events.
 		revision = w.nextRevision - 1

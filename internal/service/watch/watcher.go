@@ -1,9 +1,6 @@
 package watch
 
 import (
-	"cmp"
-	"slices"
-
 	"quorate/internal/wire"
 )
 
@@ -95,6 +92,7 @@ func (w *watcher) joinLiveWatchers() {
 	g := w.group
 	if len(g.liveWatchers) == 0 {
 		w.stream.shard.index.insertGroup(g)
+		w.stream.shard.repeatGrantSearch(g)
 	}
 	w.catchUp, w.groupIndex = nil, int32(len(g.liveWatchers))
 	if g.liveWatchers = append(g.liveWatchers, w); cap(g.liveWatchers) > len(g.inlineWatchers) {
@@ -131,16 +129,10 @@ func (w *watcher) leaveGroup() {
 	}
 }
 
-// findWatcher returns the index in s.watchers at which id is or belongs.
-func (s *stream) findWatcher(id int64) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s.watchers, id, func(w *watcher, id int64) int { return cmp.Compare(w.id, id) })
-}
-
 // removeWatcher removes a watcher of a Watch stream.
 func (w *watcher) removeWatcher() {
 	s := w.stream
-	index, _ := s.findWatcher(w.id)
-	s.watchers = slices.Delete(s.watchers, index, index+1)
+	s.deleteWatcher(w)
 	if w.catchUp != nil {
 		w.catchUp.endRead()
 	}

@@ -88,6 +88,7 @@ type state struct {
 	_                                                    cacheline.Padding
 	liveBytes, historyBytes, totalHistoryBytes, keyCount atomic.Int64
 	allocatedBytes                                       atomic.Int64
+	lastGrantRevision                                    atomic.Int64
 	_                                                    cacheline.Padding
 
 	// Only the writer accesses the remaining fields.

@@ -61,7 +61,11 @@ func (t *Transaction) PutRetainedContender(contender KeyValue) {
 
 // PutContender is PutWithStatus, but sets the ContenderState, which all other puts keep. The CreatorID stays.
 func (t *Transaction) PutContender(key, value []byte, lease int64, state ContenderState) (previous KeyValue) {
-	return t.putKey(key, value, lease, putOptions{recordsStatus: true, state: state})
+	previous = t.putKey(key, value, lease, putOptions{recordsStatus: true, state: state})
+	if previous.Version != 0 && state != previous.ContenderState {
+		t.state.lastGrantRevision.Store(t.GetRevision())
+	}
+	return previous
 }
 
 type putOptions struct {
@@ -116,6 +120,9 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 	s.totals.addValue(s.appendEvent(entry, &kv, len(previousRecord)), &kv, 1)
 	return previous
 }
+
+// GetLastGrantRevision returns the revision of the latest change of a ContenderState since the store was loaded, or 0.
+func (s *Store) GetLastGrantRevision() int64 { return s.state.Load().lastGrantRevision.Load() }
 
 // GetLastPutHash returns the hash of the version that a put wrote. It must directly follow that put.
 func (t *Transaction) GetLastPutHash() uint64 { return t.state.totals.lastRecordHash }
