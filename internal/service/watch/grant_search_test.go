@@ -29,6 +29,7 @@ func (h *harness) putContender(key string, state kv.ContenderState) int64 {
 // It returns the number of events that are not flushed.
 func (s *fakeStream) startPause() (pendingCount int) {
 	h := s.harness
+	h.runUntilIdle()
 	for range 4 * pacingWindow / busyInterval {
 		for range 20 {
 			h.putKeys(nil, "busy")
@@ -82,7 +83,7 @@ func TestGrantFlushesItsStreamDuringPause(t *testing.T) {
 				h.advanceTime(0)
 			}
 			if actual := s.takeEvents(); !slices.Equal(actual, expected) {
-				t.Errorf("with isWatchLate %t, the flushed events are %s, expected %s", isWatchLate, actual, expected)
+				t.Errorf("with isWatchLate %t, %d events are flushed, expected %d with the grant last", isWatchLate, len(actual), len(expected))
 			}
 		}
 	}
