@@ -151,6 +151,7 @@ func TestLaggingFollowerNeitherAcceptsNorExtendsExpiredToken(t *testing.T) {
 	testutil.RequireNoError(t, buildPut(t, conn)())
 	token := testutil.RequireResult(c.root.Authenticate(ctx, "host1", "password"))(t).Token
 	kv, tokenCtx := pb.NewKVClient(conn), metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+	batchedPut := buildBatchedPut(t, conn, token)
 	// The lease is granted after the token, so the token has expired when the lease has. The follower stops in the token's second half.
 	leaseID := testutil.RequireResult(c.root.Grant(ctx, int64(tokenTTL.Seconds())))(t).ID
 	time.Sleep(tokenTTL * 2 / 3)
@@ -167,7 +168,7 @@ func TestLaggingFollowerNeitherAcceptsNorExtendsExpiredToken(t *testing.T) {
 
 	results := callDuringPause(follower.Process, map[string]func() error{
 		"put":         func() error { _, err := kv.Put(tokenCtx, hostPut); return err },
-		"batched put": buildBatchedPut(t, conn, token),
+		"batched put": batchedPut,
 		"serializable read": func() error {
 			_, err := kv.Range(tokenCtx, &pb.RangeRequest{Key: hostPut.Key, Serializable: true})
 			return err

@@ -128,9 +128,6 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 		w.lateCallAcrossRestore = fmt.Sprintf("%v took %v", c, latency)
 	}
 	isExcused := c.conn.isClosed() || c.sendTime < w.outageExcuseTime || (c.kind == "put" && c.sendTime < w.sessionEndTime)
-	if result == outcome.Applied {
-		isExcused = isExcused || w.cluster.state.GetVersion() < fsm.Version3
-	}
 	if err != nil && !outcome.IsOverload(err) && !isExcused {
 		w.reportViolation("availability", "%v returned %v", c, err)
 	}

@@ -101,7 +101,7 @@ var shortFaults = []fault{
 		return replaceValue(&pickRandom(w, w.cluster.replicas...).applyLag, 30*time.Millisecond)
 	}},
 	{"start of a proxy with the same address", 0, func(w *world, _ time.Duration) func() {
-		if w.cluster.state.GetVersion() >= fsm.Version3 && w.cluster.leader.process != nil {
+		if w.cluster.leader.process != nil {
 			w.cluster.leader.addProposal(true, &proposal{command: pickRandom(w, w.hosts...).buildSiblingRegistration(), onApply: func(*rpc.FlushQueue, *fsm.Result) {}})
 		}
 		return nil

@@ -59,12 +59,11 @@ func (m *proxyMachine) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// startProxy replaces the process. From cluster version 3, the new one is in another container.
+// startProxy replaces the process. The new one is in another container.
 func (m *proxyMachine) startProxy() {
 	w := m.world
-	if m.killProcess(); w.cluster.state.GetVersion() >= fsm.Version3 {
-		copy(m.options.SocketName[:], fmt.Sprintf("%16d", w.allocateID()))
-	}
+	m.killProcess()
+	copy(m.options.SocketName[:], fmt.Sprintf("%16d", w.allocateID()))
 	started := m.startProcess(m.options.CoreCount)
 	m.run, m.options.OutputBudget = new(proxyRun), budget.New(budget.DefaultLimitBytes)
 	simulation := proxy.Simulation{StartTime: w.now, DrawRandom: w.random.Uint64, Connect: m.connectUpstream}
