@@ -30,7 +30,10 @@ func (h *harness) putContender(key string, state kv.ContenderState) int64 {
 func (s *fakeStream) startPause() (pendingCount int) {
 	h := s.harness
 	h.runUntilIdle()
-	for range 4 * pacingWindow / busyInterval {
+	for startTime := h.now; h.now-startTime < 4*pacingWindow || len(s.unflushed) == 0; {
+		if h.now-startTime > time.Second {
+			h.t.Fatal("no response is delayed, expected a paced shard")
+		}
 		for range 20 {
 			h.putKeys(nil, "busy")
 			pendingCount++
@@ -39,9 +42,6 @@ func (s *fakeStream) startPause() (pendingCount int) {
 	}
 	h.putKeys(nil, "busy")
 	h.advanceTime(0)
-	if len(s.unflushed) == 0 {
-		h.t.Fatal("no response is delayed, expected a paced shard")
-	}
 	return pendingCount + 1 - len(s.takeEvents())
 }
 
