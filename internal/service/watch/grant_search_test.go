@@ -15,7 +15,7 @@ import (
 // putContender notifies the Hub as a replica does.
 func (h *harness) putContender(key string, state kv.ContenderState) int64 {
 	transaction := h.store.Begin()
-	transaction.PutContender([]byte(key), nil, 1, state)
+	transaction.PutContender([]byte(key), nil, 1, 0, state)
 	revision := transaction.Commit()
 	if h.store.GetLastGrantRevision() == revision {
 		h.hub.NotifyGrant(nil)

@@ -80,12 +80,17 @@ func (m *Machine) applyConditionalWrite(c *command) error {
 	case !e.access.CanRead(key, nil), c.kind == KindPut && !e.isPutPermitted(&c.put), c.kind == KindDelete && !e.isDeletePermitted(&c.deletion):
 		return rpctypes.ErrGRPCPermissionDenied
 	}
+	if c.kind == KindPut && m.locks.HasAcquired() {
+		if holder := m.findUnguardedHolder(&c.put); holder != nil {
+			m.createGuard(holder)
+		}
+	}
 	e.transaction = m.store.Begin()
 	selectedKind, err := e.planConditionalWrite(c, key)
 	if e.endPlanning(); err == nil && selectedKind != 0 {
 		e.executeConditionalWrite(c, key, selectedKind)
 	}
-	e.appendHeader(e.transaction.Commit())
+	e.appendHeader(m.commitWrite(e.transaction))
 	return err
 }
 

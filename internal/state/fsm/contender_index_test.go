@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/coord"
 	"quorate/internal/testutil"
 )
 
@@ -74,9 +75,19 @@ func TestContenderIndexAgreesWithScanOfAllKeys(t *testing.T) {
 					t.Fatalf("seed %d, step %d: the %s are %+v, expected %+v", seed, step, name, actual, expected)
 				}
 			}
-			contenders := m.scanLeasedKeys(isContender)
-			requireEqual("contenders", m.collectLeasedKeys(maps.Keys(m.contenders.leased), isContender), contenders)
-			requireEqual("waiters", m.findWaiters(0xa1), m.scanLeasedKeys(func(waiter *kv.KeyValue) bool {
+			var indexed, waiters []kv.KeyValue
+			for contender := range m.locks.VisitAll {
+				if contender.Lease != 0 && !m.isDeleted(contender) {
+					indexed = append(indexed, m.store.GetUncommitted(contender.Key))
+				}
+			}
+			slices.SortFunc(indexed, func(left, right kv.KeyValue) int { return slices.Compare(left.Key, right.Key) })
+			for _, key := range m.findWaiters(0xa1) {
+				waiters = append(waiters, m.store.GetUncommitted(key))
+			}
+			contenders := m.scanLeasedKeys(coord.IsContender)
+			requireEqual("contenders", indexed, contenders)
+			requireEqual("waiters", waiters, m.scanLeasedKeys(func(waiter *kv.KeyValue) bool {
 				return waiter.Version == 1 && waiter.CreatorID.IsServedBy(0xa1) && slices.ContainsFunc(contenders, func(other kv.KeyValue) bool {
 					return other.CreateRevision < waiter.CreateRevision && other.IsContender(kv.GetQueuePrefix(waiter.Key))
 				})
@@ -86,8 +97,8 @@ func TestContenderIndexAgreesWithScanOfAllKeys(t *testing.T) {
 			}
 		}
 		m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("m/"), RangeEnd: []byte("n0")})
-		if m.GetHash(); len(m.contenders.leased) != 0 {
-			t.Fatalf("seed %d: the index of an empty store has %d contenders, expected 0", seed, len(m.contenders.leased))
+		if m.GetHash(); !m.locks.IsEmpty() {
+			t.Fatalf("seed %d: the index of an empty store has contenders, expected none", seed)
 		}
 	}
 	if slices.Min(slices.Collect(maps.Values(resultCounts))) == 0 {
@@ -111,7 +122,7 @@ func TestFinalizeAndMemberRemovalDoNotReadLeasedData(t *testing.T) {
 		}
 		return fastest
 	}
-	maxDuration := measureFastestRun(func() { m.scanLeasedKeys(isContender) }) / 10
+	maxDuration := measureFastestRun(func() { m.scanLeasedKeys(coord.IsContender) }) / 10
 	if duration := measureFastestRun(func() { m.findMovedContenders() }); duration > maxDuration {
 		t.Errorf("findMovedContenders took %v, expected at most %v, a tenth of a scan", duration, maxDuration)
 	}

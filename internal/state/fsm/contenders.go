@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -33,7 +34,18 @@ func (m *Machine) findMovedContenders() []kv.KeyValue {
 	if m.GetVersion() >= Version4 {
 		return nil
 	}
-	return m.collectLeasedKeys(maps.Keys(m.contenders.moved), m.isMovedContender)
+	return m.collectLeasedKeys(maps.Keys(m.movedContenders), m.isMovedContender)
+}
+
+// indexRestoredMoves fills movedContenders from the history of a restored store.
+func (m *Machine) indexRestoredMoves() error {
+	skipDeletion := func(_, _ []byte) bool { return false }
+	return m.store.ReadHistory(m.store.GetCompactRevision()+1, m.store.GetRevision(), skipDeletion, func(event *kv.Event) bool {
+		if !event.IsDelete && event.Previous.Version != 0 && event.Previous.Lease != event.Lease && coord.IsContender(&event.Previous) {
+			m.movedContenders[m.store.FindKeyID(event.Key)] = struct{}{}
+		}
+		return true
+	})
 }
 
 // isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its oldest retained version.
@@ -79,7 +91,7 @@ func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 	transaction := m.store.Begin()
 	for _, contender := range contenders {
 		transaction.PutRetainedContender(contender)
-		m.contenders.addLeased(m.store.FindKeyID(contender.Key), &contender)
+		m.indexClientKey(contender.Key)
 	}
 	transaction.Commit()
 }
@@ -94,6 +106,8 @@ func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
 	switch current, isFound := e.transaction.Get(put.Key); {
 	case !isFound && kv.IsContenderKey(kv.GetQueuePrefix(put.Key), put.Key, put.Lease):
 		put.CreatorID = kv.ClientCreatorID
+	case current.ContenderState != 0 && current.CreatorID == 0 && current.Lease == put.Lease:
+		e.machine.shareContender(e.machine.locks.Find(&current))
 	case current.CreatorID != 0 && current.CreatorID != kv.ClientCreatorID && current.Lease == put.Lease:
 		e.executePut(&wire.PutRequest{Key: put.Key, Value: current.Value, Lease: put.Lease, CreatorID: kv.ClientCreatorID})
 		e.transaction.Commit()

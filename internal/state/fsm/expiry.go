@@ -42,7 +42,9 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
 			expired = m.leases.FindExpired(logTime, true)
 		}
-		m.costBuckets.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
+		cost := expiryCost + m.removeLease(expired)
+		cost += m.grantTouchedNames()
+		m.costBuckets.expiry += time.Duration(cost) * timePerCost
 		if !m.IsReplaying {
 			m.expiredCount.Add(1)
 		}
@@ -72,20 +74,21 @@ func (m *Machine) markLargeLeases() {
 	}
 }
 
-// GetExpiryDeadline returns a lower bound of the log time at which the next lease
-// expires or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
-// while either exists, during the restore delay, and while auth is enabled, because tokens expire on log time.
+// GetExpiryDeadline returns a lower bound of the log time at which the next lease or marked contender expires, or a
+// count of a quota or the backlog of grants continues. needsLogTime tells the leader to keep log time advancing.
+// It is true while any of these exists, during the restore delay, and while auth is enabled,
+// because tokens expire on log time.
 func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
-	countDeadline := time.Duration(math.MaxInt64)
+	workDeadline := m.getLockDeadline()
 	if m.quotas.IsCounting() {
-		countDeadline = m.GetLogTime() + maxCountSteps*countStepInterval
+		workDeadline = min(workDeadline, m.GetLogTime()+maxCountSteps*countStepInterval)
 	}
 	deadline, hasLeases := m.leases.GetEarliestDeadline()
 	if !hasLeases {
-		return countDeadline, m.GetAuthState().IsEnabled || m.quotas.IsCounting() || m.GetRestoreDelay() > 0
+		return workDeadline, m.GetAuthState().IsEnabled || workDeadline != math.MaxInt64 || m.GetRestoreDelay() > 0
 	}
 	if delay := m.costBuckets.expiry - maxExpiryLevel; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)
 	}
-	return min(deadline, countDeadline), true
+	return min(deadline, workDeadline), true
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 )
 
@@ -38,7 +39,7 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 	}
 	// A contender can be older than Version5.
 	for _, stored := range m.listLeasedKeysAndContenders() {
-		if stored.Lease != 0 && isContender(&stored) {
+		if stored.Lease != 0 && coord.IsContender(&stored) {
 			maxSeconds = max(maxSeconds, m.leases.Peek(stored.Lease).TTLSeconds)
 		}
 	}
@@ -47,7 +48,7 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 
 func (m *Machine) listLeasedKeysAndContenders() (selected []kv.KeyValue) {
 	m.store.Begin().Scan([]byte{0}, []byte{0}, func(stored kv.KeyValue) bool {
-		if stored.Lease != 0 || isContender(&stored) {
+		if stored.Lease != 0 || coord.IsContender(&stored) {
 			selected = append(selected, stored)
 		}
 		return true
@@ -62,14 +63,14 @@ func (m *Machine) EndFormerLocks(delay time.Duration) {
 	keys := m.listLeasedKeysAndContenders()
 	contenderKeys := map[string]bool{}
 	for _, stored := range keys {
-		if isContender(&stored) {
+		if coord.IsContender(&stored) {
 			contenderKeys[string(stored.Key)] = true
 		}
 	}
 	var retainedKeys []kv.KeyValue
 	transaction := m.store.Begin()
 	for _, stored := range keys {
-		if isContender(&stored) || (contenderKeys[string(stored.Value)] && isGuardOrMarker(stored.Key, stored.Value)) {
+		if coord.IsContender(&stored) || (contenderKeys[string(stored.Value)] && isGuardOrMarker(stored.Key, stored.Value)) {
 			m.releaseQuota(transaction, stored.Key, nil)
 		} else {
 			retainedKeys = append(retainedKeys, stored)

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/state/auth"
 	"quorate/internal/wire"
 )
@@ -62,6 +63,18 @@ func (m *testMachine) buildCommand(request proto.Message) []byte {
 		kind = KindLeaseRevoke
 	case *pb.LeaseKeepAliveRequest:
 		kind = KindLeaseRenew
+	case *coordinationpb.AcquireRequest:
+		kind = KindAcquire
+	case *coordinationpb.ReleaseRequest:
+		kind = KindRelease
+	case *coordinationpb.ProclaimRequest:
+		kind = KindProclaim
+	case *coordinationpb.TransferRequest:
+		kind = KindTransfer
+	case *coordinationpb.BreakRequest:
+		kind = KindBreak
+	case *coordinationpb.RaiseEpochRequest:
+		kind = KindRaiseEpoch
 	}
 	return AppendCommand(nil, kind, m.caller, marshalMessage(m.t, request))
 }

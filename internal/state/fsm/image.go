@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
@@ -38,6 +39,8 @@ const (
 	largeLeaseSection
 	// The sections of Version5 follow.
 	restoreSection
+	lockSection
+	leaseLockStateSection
 	sectionCount
 )
 
@@ -70,6 +73,7 @@ type Capture struct {
 	changeHash    uint64
 	sessions      []byte
 
+	locks               *coord.Snapshot
 	origin              *Origin
 	maxHolderTTLSeconds int64
 
@@ -85,7 +89,7 @@ func (m *Machine) Capture() *Capture {
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
-		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds,
+		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
 	}
 }
 
@@ -109,6 +113,8 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
 	sections[restoreSection] = encodeRestoreState(c.maxHolderTTLSeconds, c.origin)
+	sections[lockSection] = c.locks.Encode()
+	sections[leaseLockStateSection] = c.leases.EncodeLockStates()
 	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
 	for _, section := range sections[:countSections(c.version)] {
 		parts = append(parts, protowire.AppendVarint(nil, uint64(len(section))), section)
@@ -139,7 +145,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
 	if leaseErr == nil {
-		leaseErr = leases.RestoreLargeIDs(sections[largeLeaseSection])
+		leaseErr = errors.Join(
+			leases.RestoreLargeIDs(sections[largeLeaseSection]), leases.RestoreLockStates(sections[leaseLockStateSection]))
 	}
 	costBuckets, bucketErr := decodeLeakyBuckets(sections[costBucketSection])
 	authState, authErr := auth.DecodeState(sections[1])
@@ -156,7 +163,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
 	logTime := time.Duration(binary.LittleEndian.Uint64(metadata[1:]))
-	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas, logTime); err != nil {
+	storeImage := kv.Image{Metadata: remaining, Chunks: image.Chunks}
+	if err := m.restoreStore(storeImage, leases, quotas, sections[lockSection], logTime); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
@@ -169,18 +177,26 @@ func (m *Machine) Restore(image kv.Image) error {
 
 // restoreStore replaces the store and the leases together, because leases refer to the store's key IDs.
 // A lease query subtracts logTime from their deadlines, so it changes in the same critical section.
-func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota.Table, logTime time.Duration) error {
+func (m *Machine) restoreStore(
+	image kv.Image, leases *lease.Table, quotas quota.Table, encodedLocks []byte, logTime time.Duration,
+) error {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	keysByLease := map[int64][]restoredKey{}
-	m.contenders = newContenderIndex()
+	var contenders []kv.KeyValue
+	clear(m.movedContenders)
 	err := m.store.Restore(image, func(id mvcc.KeyID, keyValue kv.KeyValue) {
-		keysByLease[keyValue.Lease] = append(keysByLease[keyValue.Lease], restoredKey{id, keyValue.Key})
-		if isContender(&keyValue) {
-			m.contenders.addLeased(id, &keyValue)
+		if keyValue.Lease != 0 {
+			keysByLease[keyValue.Lease] = append(keysByLease[keyValue.Lease], restoredKey{id, keyValue.Key})
+		}
+		if coord.IsContender(&keyValue) {
+			contenders = append(contenders, keyValue)
 		}
 	})
 	if err != nil {
+		return err
+	}
+	if err := m.locks.Restore(encodedLocks, contenders); err != nil {
 		return err
 	}
 	// The last transaction is a part of the former store, and would keep all of it alive.

@@ -67,7 +67,6 @@ func (m *Machine) detachKey(previous kv.KeyValue) {
 	if target := m.leases.Find(previous.Lease); target != nil {
 		previousCost, id := getPublishedCost(target), m.store.FindKeyID(previous.Key)
 		m.leases.DetachKey(target, id, previous.Key)
-		m.contenders.removeLeased(id, target.ID)
 		m.publishLeaseCost(target, previousCost)
 	}
 }
@@ -89,7 +88,6 @@ func (m *Machine) detachHiddenKeys(target *lease.Lease) {
 		isHidden := m.store.IsKeyHidden(id)
 		if isHidden {
 			keyBytes -= int64(len(m.store.GetKey(id)))
-			m.contenders.removeLeased(id, target.ID)
 		}
 		return isHidden
 	})

@@ -21,7 +21,8 @@ type leaseReading struct {
 	records []lease.Record
 	keys    [][]byte
 	// keyValues refers to the memory of the view.
-	keyValues []kv.KeyValue
+	keyValues  []kv.KeyValue
+	contenders *contenderPage
 }
 
 func (r *leaseReading) getRemainingSeconds(record lease.Record) int64 {

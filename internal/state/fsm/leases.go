@@ -3,6 +3,7 @@ package fsm
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/state/lease"
 	"quorate/internal/wire"
 )
@@ -47,13 +48,16 @@ func (m *Machine) applyLeaseRenew(c *command) error {
 	if err != nil {
 		return err
 	}
-	var ttlSeconds int64
-	if target != nil && !target.HasFlag(lease.FlagUnrenewable) {
-		m.recordHolderLease(target)
-		m.leases.Renew(target, m.GetLogTime())
-		ttlSeconds = target.TTLSeconds
+	if !isRenewable(target) {
+		m.appendLeaseResponse(c.leaseID, 0)
+		return nil
 	}
-	m.appendLeaseResponse(c.leaseID, ttlSeconds)
+	m.recordHolderLease(target)
+	m.leases.Renew(target, m.GetLogTime())
+	m.appendLeaseResponse(c.leaseID, target.TTLSeconds)
+	if e := &m.executor; e.isResponding {
+		e.response = wire.AppendInt(e.response, coordinationpb.LossRevisionField, m.getLossRevision(target))
+	}
 	return nil
 }
 
@@ -86,9 +90,7 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 	}
 	cost := getLeaseKeysCost(target.GetKeyCount(), target.GetKeyBytes())
 	m.keyIDs = m.leases.GetSortedKeys(m.keyIDs, target)
-	for _, id := range m.keyIDs {
-		m.contenders.removeLeased(id, target.ID)
-	}
+	cost += m.prepareLeaseDeletion(target.ID)
 	m.leases.Remove(target)
 	m.leaseCount.Add(-1)
 	transaction := m.store.Begin()
@@ -98,7 +100,7 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 		}
 	}
 	transaction.DeleteKeys(m.keyIDs)
-	transaction.Commit()
+	m.commitWrite(transaction)
 	m.totalCost += cost
 	return cost
 }

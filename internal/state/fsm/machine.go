@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
@@ -48,7 +49,7 @@ type Result struct {
 	Deferred *DeferredResponse
 	// Err, if not nil, is a gRPC status error. The command then changed nothing.
 	Err error
-	// Revision is the store's revision after the command.
+	// Revision is the store's revision after the command, but before the grants that it causes.
 	Revision int64
 	// LargeDelete is nil unless the command deleted at least minLargeDeleteKeyCount keys.
 	LargeDelete *DeleteSummary
@@ -78,10 +79,13 @@ type Machine struct {
 	// exactLeases holds leases that have no key of the pending deletions up to exactLeasesSequence.
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
-	contenders          contenderIndex
-	callers             callerTable
-	costBuckets         leakyBuckets
-	quotas              quota.Table
+	locks               *coord.Table
+	// movedContenders holds, before Version4, every key with a retained event that changed the lease of a contender.
+	// It may hold further keys, which differ between replicas.
+	movedContenders map[mvcc.KeyID]struct{}
+	callers         callerTable
+	costBuckets     leakyBuckets
+	quotas          quota.Table
 
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
@@ -115,6 +119,10 @@ type Machine struct {
 	txn      wire.TxnRequest
 	outcome  []byte
 	result   Result
+	// touchedNames lists the locks whose grant may have become due, and deletedHolderKeys the holders whose guard
+	// the open transaction must delete.
+	touchedNames      [][]byte
+	deletedHolderKeys [][]byte
 }
 
 // New returns an empty machine.
@@ -122,7 +130,8 @@ func New() *Machine { return NewWithStore(mvcc.New()) }
 
 // NewWithStore is New with the given empty store.
 func NewWithStore(store *mvcc.Store) *Machine {
-	machine := &Machine{store: store, sessions: session.NewTable(), contenders: newContenderIndex()}
+	machine := &Machine{store: store, sessions: session.NewTable(), locks: coord.NewTable()}
+	machine.movedContenders = map[mvcc.KeyID]struct{}{}
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.origin.Store(&Origin{})
@@ -171,6 +180,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.store.AdvanceTime(logTime - previous)
 	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
+	m.advanceLocks(previous, logTime)
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }
@@ -245,11 +255,15 @@ func (m *Machine) applyCommand(c *command, result *Result) {
 	m.executor.beginRequest(result != nil, inlineWriteBudget)
 	m.executor.operationCount, m.executor.deletions.KeyCount = 0, 0
 	err := m.executeCommand(c)
+	revision := m.store.GetRevision()
+	if len(m.touchedNames) > 0 {
+		m.grantTouchedNames()
+	}
 	m.replayTime += commandTime + time.Duration(c.encodedBytes/bytesPerNanosecond)
 	if result == nil {
 		return
 	}
-	*result = Result{Err: err, Revision: m.store.GetRevision(), LargeDelete: m.executor.deletions.copyIfLarge()}
+	*result = Result{Err: err, Revision: revision, LargeDelete: m.executor.deletions.copyIfLarge()}
 	switch deferred := m.executor.takeDeferredResponse(); {
 	case err != nil:
 		deferred.Close()
@@ -278,7 +292,7 @@ func (m *Machine) executeCommand(c *command) (err error) {
 		return m.applyLeaseRenew(c)
 	}
 	switch m.store.SelectPrefetchedKey(int(c.keyHint)); c.kind {
-	case KindPut, KindTxn:
+	case KindPut, KindTxn, KindAcquire, KindRelease, KindProclaim, KindTransfer, KindBreak, KindRaiseEpoch:
 		return m.applyLimitedWrite(c)
 	case KindDelete:
 		if c.condition.kind != 0 {

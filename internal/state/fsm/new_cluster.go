@@ -13,8 +13,8 @@ func (m *Machine) AttachImportedKeys() {
 	m.store.Begin().Scan([]byte{0}, []byte{0}, func(imported kv.KeyValue) bool {
 		if imported.Lease != 0 {
 			m.attachKey(imported.Lease, imported.Key)
-			m.indexLeaseChange(&kv.KeyValue{}, &imported)
 		}
+		m.indexClientKey(imported.Key)
 		return true
 	})
 }

@@ -37,8 +37,11 @@ func (m *Machine) repeatOutcome(c *command, encoded []byte) Result {
 	return m.decodeOutcome(scanner.Remaining)
 }
 
-// hasReadResult reports whether the response of a command of kind has a previous value or a range.
+// hasReadResult reports whether the response of a command of kind has a previous value, a range or a contender.
 func hasReadResult(kind Kind, response []byte) bool {
+	if kind == KindAcquire || kind == KindBreak {
+		return true
+	}
 	const previousOfPutTag, listTag = 2<<3 | wire.BytesType, 3<<3 | wire.BytesType
 	for reader := wire.NewReader(response); reader.Next(); {
 		if (kind == KindPut && reader.Tag == previousOfPutTag) ||

@@ -23,7 +23,7 @@ func (m *Machine) applyTxn(c *command) error {
 	e := &m.executor
 	e.transaction = m.store.Begin()
 	err := e.runTxn(e.transaction, request)
-	e.transaction.Commit()
+	m.commitWrite(e.transaction)
 	return err
 }
 
@@ -31,6 +31,9 @@ func (m *Machine) applyTxn(c *command) error {
 func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 	if !e.access.IsRoot() && !e.isTxnPermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
+	}
+	if e.transaction != nil && e.machine.locks.HasAcquired() {
+		e.machine.createGuards(request, request)
 	}
 	if e.transaction != nil && isPutOrRead(request) {
 		e.adoptContender(&request.Compares[0], &request.Success[0].Put)

@@ -1,11 +1,10 @@
 package fsm
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
 
-	"quorate/internal/kv"
-	"quorate/internal/state/mvcc"
+	"quorate/internal/state/coord"
 	"quorate/internal/wire"
 )
 
@@ -21,10 +20,10 @@ func (m *Machine) WithdrawWaiters(memberID uint64) {
 	waiters := m.findWaiters(memberID)
 	transaction := m.store.Begin()
 	for _, waiter := range waiters {
-		m.releaseQuota(transaction, waiter.Key, nil)
-		transaction.DeleteRange(waiter.Key, nil, m.detachKey)
+		m.deleteKey(transaction, waiter)
 	}
-	transaction.Commit()
+	m.commitWrite(transaction)
+	m.grantTouchedNames()
 }
 
 // isPutOfRemovedMember reports whether put belongs to a Lock or Campaign call on a replica that is not in MemberIDs, and so cannot withdraw it.
@@ -34,36 +33,24 @@ func (m *Machine) isPutOfRemovedMember(put *wire.PutRequest) bool {
 		len(m.MemberIDs) > 0 && !slices.ContainsFunc(m.MemberIDs, put.CreatorID.IsServedBy)
 }
 
-// findWaiters returns the contenders of version 1 with a kv.CreatorID of memberID that have a predecessor with a lease.
-func (m *Machine) findWaiters(memberID uint64) []kv.KeyValue {
-	contenders, oldestRevisions := m.collectLeasedKeys(slices.Values(m.listContendedQueues(memberID)), isContender), map[string]int64{}
-	for _, keyValue := range contenders {
-		prefix := string(kv.GetQueuePrefix(keyValue.Key))
-		oldestRevisions[prefix] = min(cmp.Or(oldestRevisions[prefix], keyValue.CreateRevision), keyValue.CreateRevision)
-	}
-	return slices.DeleteFunc(contenders, func(keyValue kv.KeyValue) bool {
-		return keyValue.Version != 1 || !keyValue.CreatorID.IsServedBy(memberID) ||
-			keyValue.CreateRevision == oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))]
-	})
-}
-
-// listContendedQueues returns at least the leased contenders of every queue that has several, of which a call on memberID has created one.
-func (m *Machine) listContendedQueues(memberID uint64) (ids []mvcc.KeyID) {
-	queueLengths := map[uint64]int{}
-	for _, contender := range m.contenders.leased {
-		if contender.creatorID.IsServedBy(memberID) {
-			queueLengths[contender.prefixHash] = 0
+// findWaiters returns, in key order, the contenders of version 1 with a lease and a kv.CreatorID of memberID
+// that have a predecessor with a lease. Apply does not grant them.
+func (m *Machine) findWaiters(memberID uint64) (keys [][]byte) {
+	var oldest *coord.Contender
+	for contender := range m.locks.VisitAll {
+		if contender.Lease == 0 || m.isDeleted(contender) {
+			continue
+		}
+		if oldest == nil || !bytes.Equal(oldest.GetName(), contender.GetName()) {
+			oldest = contender
+		}
+		if contender.Form != coord.FormClientKey || contender.Token == oldest.Token {
+			continue
+		}
+		if record := m.store.GetUncommitted(contender.Key); record.Version == 1 && record.CreatorID.IsServedBy(memberID) {
+			keys = append(keys, contender.Key)
 		}
 	}
-	for _, contender := range m.contenders.leased {
-		if length, isServed := queueLengths[contender.prefixHash]; isServed {
-			queueLengths[contender.prefixHash] = length + 1
-		}
-	}
-	for id, contender := range m.contenders.leased {
-		if queueLengths[contender.prefixHash] > 1 {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
 }

@@ -37,7 +37,7 @@ func (m *Machine) applyDelete(c *command) error {
 	}
 	e.transaction = m.store.Begin()
 	e.executeDelete(request)
-	e.appendHeader(e.transaction.Commit())
+	e.appendHeader(m.commitWrite(e.transaction))
 	return nil
 }
 
@@ -66,6 +66,11 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 		}
 		if request.IgnoresLease {
 			request.Lease = previous.Lease
+		}
+	}
+	if e.machine.locks.HasAcquired() {
+		if err := e.machine.checkTryLock(request); err != nil {
+			return err
 		}
 	}
 	switch e.chargeCost(getPutCost(request)); {
@@ -101,17 +106,29 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	} else {
 		previous = e.transaction.Put(request.Key, request.Value, request.Lease)
 	}
-	if quotas := &e.machine.quotas; !quotas.IsEmpty() {
-		quotas.RecordGrowth(request.Key, getGrowthBytes(request, &previous))
-	}
+	e.machine.accountForPut(request, &previous)
 	if previous.Lease != request.Lease {
-		if e.machine.detachKey(previous); request.Lease != 0 {
-			e.machine.attachKey(request.Lease, request.Key)
-		}
-		e.machine.indexLeaseChange(&previous, &kv.KeyValue{Key: request.Key, Lease: request.Lease, CreatorID: request.CreatorID})
+		e.machine.indexPlainPut(&previous, request)
+	} else if previous.ContenderState != 0 && request.CreatorID != 0 {
+		// A Lock or Campaign call of release 0.4 has taken the key.
+		e.machine.shareContender(e.machine.locks.Find(&previous))
 	}
 	if request.ReturnsReceipt && e.isResponding {
 		e.appendReceipt(request, e.transaction.GetRevision())
+	}
+}
+
+// accountForPut updates the quotas and the keys of leases after request has replaced previous, which may be absent.
+func (m *Machine) accountForPut(request *wire.PutRequest, previous *kv.KeyValue) {
+	if !m.quotas.IsEmpty() {
+		m.quotas.RecordGrowth(request.Key, getGrowthBytes(request, previous))
+	}
+	if previous.Lease == request.Lease {
+		return
+	}
+	m.detachKey(*previous)
+	if request.Lease != 0 {
+		m.attachKey(request.Lease, request.Key)
 	}
 }
 
@@ -129,7 +146,12 @@ func (e *executor) executeDelete(request *wire.DeleteRequest) {
 	if !e.machine.quotas.IsEmpty() {
 		e.machine.releaseQuota(e.transaction, request.Key, request.End)
 	}
-	count := e.transaction.DeleteRangeLazily(request.Key, request.End, e.deleteVisitor)
+	e.machine.prepareDeletion(e.transaction, request.Key, request.End)
+	visitor := e.deleteVisitor
+	if len(request.End) > 0 {
+		visitor = e.machine.detachRangeKey
+	}
+	count := e.transaction.DeleteRangeLazily(request.Key, request.End, visitor)
 	if e.deletions.addRange(request.Key, request.End, count); e.isResponding {
 		e.response = wire.AppendInt(e.response, wire.DeleteCountField, count)
 	}

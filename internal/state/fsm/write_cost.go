@@ -85,7 +85,7 @@ func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte
 	return Kind(data[0]), Cost(value), data[1+size:]
 }
 
-// applyLimitedWrite applies a put, a transaction or a conditional write within its cost limit.
+// applyLimitedWrite applies a put, a transaction, a conditional write or a command of a lock within its cost limit.
 func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	estimate := c.estimate
 	e, limit := &m.executor, min(MaxWriteCost, estimate+m.costBuckets.getFreeOverrunCost())
@@ -97,6 +97,8 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	switch {
 	case c.condition.kind != 0:
 		err = m.applyConditionalWrite(c)
+	case c.kind >= KindAcquire:
+		err = m.applyCoordination(c)
 	case c.kind == KindPut:
 		err = m.applyPut(c)
 	default:

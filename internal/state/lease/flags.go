@@ -3,8 +3,12 @@ package lease
 // Flags are the replicated marks of a lease. No lease has any before cluster version 5.
 type Flags uint8
 
-// FlagUnrenewable marks a lease that keeps its keys until its deadline, but that no renewal extends.
-const FlagUnrenewable Flags = 1 << iota
+const (
+	// FlagUnrenewable marks a lease that keeps its keys until its deadline, but that no renewal extends.
+	FlagUnrenewable Flags = 1 << iota
+	// flagHasLockState marks a lease whose element of Snapshot.lockStates is valid.
+	flagHasLockState
+)
 
 // An encoded lease has its flags in the highest byte of its TTL, which MaxTTLSeconds leaves free.
 const (

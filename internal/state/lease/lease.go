@@ -56,6 +56,11 @@ func (l *Lease) getInlineKeys() (ids []mvcc.KeyID, isInline bool) {
 	return l.inlineKeys[:l.keyCount], true
 }
 
+// GetRenewedDeadline returns the deadline after a renewal at logTime.
+func (r Record) GetRenewedDeadline(logTime time.Duration) time.Duration {
+	return max(r.Deadline, computeDeadline(r.TTLSeconds, logTime))
+}
+
 func computeDeadline(ttlSeconds int64, logTime time.Duration) time.Duration {
 	return logTime + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-logTime)
 }

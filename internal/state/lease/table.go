@@ -17,6 +17,8 @@ type Snapshot struct {
 	slots pagedArray[Lease]
 	// keySets holds the keys of the leases that have more than inlineKeyCapacity.
 	keySets pagedArray[keySet]
+	// lockStates is indexed like slots, and may be shorter.
+	lockStates pagedArray[LockState]
 }
 
 // Table holds all leases. A *Lease is valid until that lease is removed or TakeSnapshot is called.
@@ -35,7 +37,7 @@ type Table struct {
 
 	getKey func(mvcc.KeyID) []byte
 
-	// hash is the XOR of the hashes of all records and flags, and of the IDs of the large leases.
+	// hash is the XOR of the hashes of all records, flags and lock states, and of the IDs of the large leases.
 	hash uint64
 }
 
@@ -142,13 +144,14 @@ func (t *Table) dequeueSlot(slotIndex uint32) {
 // Renew restarts the TTL of lease at logTime, in constant time. It never shortens the lease.
 func (t *Table) Renew(lease *Lease, logTime time.Duration) {
 	t.hash ^= lease.computeHash()
-	lease.Deadline = max(lease.Deadline, computeDeadline(lease.TTLSeconds, logTime))
+	lease.Deadline = lease.GetRenewedDeadline(logTime)
 	t.hash ^= lease.computeHash()
 }
 
 // Remove deletes lease and its list of keys.
 func (t *Table) Remove(lease *Lease) {
 	slotIndex, _ := t.slotIndexes.Find(uint64(lease.ID))
+	t.hash ^= t.GetLockState(lease).computeHash(lease.ID)
 	t.dequeueSlot(slotIndex)
 	t.slotIndexes.Remove(uint64(lease.ID))
 	t.SetKeys(lease, nil, 0)
@@ -203,7 +206,7 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // TakeSnapshot returns the current leases and their keys. It copies one pointer per pageLength leases.
 func (t *Table) TakeSnapshot() *Snapshot {
 	t.snapshotCount++
-	return &Snapshot{t.slots.sharePages(), t.keySets.sharePages()}
+	return &Snapshot{t.slots.sharePages(), t.keySets.sharePages(), t.lockStates.sharePages()}
 }
 
 // VisitLeases is an iterator whose order differs between replicas. visit must not modify a lease.

@@ -13,6 +13,13 @@ func (s *Store) FindKeyID(key []byte) KeyID {
 	return id
 }
 
+// GetUncommitted returns the version of key that the writer's transaction sees, whose Version is 0 if key is absent.
+// Only the writer may call it, also between a write and Commit.
+func (s *Store) GetUncommitted(key []byte) KeyValue {
+	keyValue, _ := s.state.Load().transaction.Get(key)
+	return keyValue
+}
+
 // GetKey is the inverse of FindKeyID. Only the writer may call it.
 func (s *Store) GetKey(id KeyID) []byte { return s.state.Load().getKey(id) }
 

@@ -15,7 +15,7 @@ import (
 // Restore replaces the store's content by image, whose chunks it adopts without copying and
 // never modifies. Open views keep reading the old content. On an error, which wraps
 // ErrMalformedImage, the store is unchanged. Large images are indexed on all cores.
-// visitLeased, which may be nil, receives the current keys that have a lease, in no particular order.
+// visitLeased, which may be nil, receives the current keys that have a lease or are contenders, in no particular order.
 func (s *Store) Restore(image kv.Image, visitLeased func(KeyID, KeyValue)) error {
 	restored, err := restoreState(s.getCommittedState().limits, image, visitLeased)
 	if err != nil {
@@ -40,7 +40,7 @@ type restorer struct {
 	// tag of the event's key. Once the event is replayed, it is the key's ID if the event added the key, and otherwise 0.
 	eventShards []byte
 	eventKeys   []uint32
-	// leasedRecords lists the current values that have a lease.
+	// leasedRecords lists the current values that have a lease or are contenders.
 	leasedRecords []recordRef
 }
 

@@ -123,7 +123,7 @@ type keySorter struct {
 	items, spareItems []sortItem
 	// keyBytes holds copies of the keys, so that each record is accessed only once.
 	keyBytes []byte
-	// leased lists the bucket's current values that have a lease.
+	// leased lists the bucket's current values that have a lease or are contenders.
 	leased []recordRef
 }
 
@@ -161,7 +161,7 @@ func (k *keySorter) addKeys(s *state, ids []KeyID, firstRevision int64) {
 		if added.exists && kv.CreateRevision < firstRevision {
 			added.changeSequence = 0
 		}
-		if kv.Lease != 0 {
+		if kv.Lease != 0 || kv.ContenderStatus == contenderRetained {
 			k.leased = append(k.leased, heads[i])
 		}
 		keys = append(keys, added)

@@ -59,9 +59,10 @@ func (t *Transaction) PutRetainedContender(contender KeyValue) {
 	t.putKey(contender.Key, contender.Value, contender.Lease, putOptions{status: kv.ContenderRetained})
 }
 
-// PutContender is PutWithStatus, but sets the ContenderState, which all other puts keep. The CreatorID stays.
-func (t *Transaction) PutContender(key, value []byte, lease int64, state ContenderState) (previous KeyValue) {
-	previous = t.putKey(key, value, lease, putOptions{recordsStatus: true, state: state})
+// PutContender is PutWithStatus, but sets the ContenderState, which all other puts keep.
+// With a creatorID of 0, the key keeps its own.
+func (t *Transaction) PutContender(key, value []byte, lease int64, creatorID CreatorID, state ContenderState) KeyValue {
+	previous := t.putKey(key, value, lease, putOptions{recordsStatus: true, creatorID: creatorID, state: state})
 	if previous.Version != 0 && state != previous.ContenderState {
 		t.state.lastGrantRevision.Store(t.GetRevision())
 	}
@@ -104,6 +105,8 @@ func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions)
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
 		if options.state == 0 {
 			kv.ContenderState = previous.ContenderState
+		}
+		if options.state == 0 || options.creatorID != 0 {
 			kv.CreatorID = previous.CreatorID.GetSuccessor(kv.CreatorID)
 		} else {
 			kv.CreatorID = previous.CreatorID

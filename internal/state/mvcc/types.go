@@ -28,6 +28,8 @@ type (
 	Event = kv.Event
 )
 
+const contenderRetained = kv.ContenderRetained
+
 // Sizes describes the memory use of a store.
 type Sizes struct {
 	// LiveBytes is the size of the current keys and values plus 64 bytes per key.

@@ -1,0 +1,164 @@
+package fsm
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
+	"quorate/internal/state/coord"
+	"quorate/internal/state/lease"
+)
+
+var (
+	errLeaseHasOtherKeys = newFailure(coordinationpb.Failure_REASON_LEASE_HAS_OTHER_KEYS,
+		"the holder can get notice only by the end of its lease, which has other keys; set force to end them too")
+	errHolderHasNoLease = newFailure(coordinationpb.Failure_REASON_HOLDER_HAS_NO_LEASE,
+		"the holder has no lease, so it cannot get notice; set immediately to delete its key")
+)
+
+func (m *Machine) applyBreak(request *coordinationpb.BreakRequest) (proto.Message, error) {
+	if !coord.CanUseLock(m.executor.access, request.Name) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	contender, record := m.findHolder(request.Name, request.Token)
+	if record.Version == 0 {
+		return new(coordinationpb.BreakResponse), nil
+	}
+	holder := describeContender(request.Name, &record, coord.FormTryLock, kv.ContenderGranted)
+	if contender != nil {
+		holder = describeContender(request.Name, &record, contender.Form, m.getEffectiveState(contender))
+	}
+	deadline := m.GetLogTime()
+	switch {
+	case request.Immediately:
+		transaction := m.store.Begin()
+		for _, key := range m.listLockKeys(contender, record.Key) {
+			m.deleteKey(transaction, key)
+		}
+		m.commitWrite(transaction)
+	case contender != nil && contender.BreakDeadline != 0:
+		deadline = contender.BreakDeadline
+	case record.Lease == 0:
+		return nil, errHolderHasNoLease
+	case contender != nil && contender.ObservesMark():
+		deadline = m.markContender(contender)
+	default:
+		target := m.leases.Find(record.Lease)
+		if err := m.checkOtherKeys(target, m.listLockKeys(contender, record.Key), request.Force); err != nil {
+			return nil, err
+		}
+		m.leases.SetFlag(target, lease.FlagUnrenewable)
+		deadline = target.Deadline
+	}
+	notice := max(deadline-m.GetLogTime(), 0).Round(time.Millisecond)
+	return &coordinationpb.BreakResponse{Holder: holder, NoticeMilliseconds: notice.Milliseconds()}, nil
+}
+
+// findHolder returns the key that holds name with token, which is absent if there is none. For a try-lock,
+// the contender is nil.
+func (m *Machine) findHolder(name []byte, token int64) (*coord.Contender, kv.KeyValue) {
+	first := m.findFirstContender(name)
+	if first != nil && first.Token == token && m.getEffectiveState(first) != kv.ContenderWaiting {
+		return first, m.store.GetUncommitted(first.Key)
+	}
+	if record := m.store.GetUncommitted(name); record.CreateRevision == token && isTryLock(&record, first) {
+		return nil, record
+	}
+	return nil, kv.KeyValue{}
+}
+
+// isTryLock reports whether record, the key NAME, is a try-lock. first is the oldest contender of NAME, or nil.
+func isTryLock(record *kv.KeyValue, first *coord.Contender) bool {
+	return record.Lease != 0 && (first == nil || first.State == kv.ContenderWaiting || !coord.IsGuard(record, first.Key))
+}
+
+// getEffectiveState also derives a state for a contender that apply does not grant.
+func (m *Machine) getEffectiveState(contender *coord.Contender) kv.ContenderState {
+	if contender.Form != coord.FormClientKey {
+		return contender.State
+	}
+	return getClientKeyState(contender, m.findFirstContender(contender.GetName()), m.store.Begin())
+}
+
+// getClientKeyState lets contender hold the lock if it is first, unless it has the wait marker of release 0.4.
+func getClientKeyState(contender, first *coord.Contender, source keySource) kv.ContenderState {
+	if contender != first {
+		return kv.ContenderWaiting
+	}
+	if marker, _ := source.Get(coord.FormatWaitMarker(contender.Key)); coord.IsWaitMarker(&marker, contender) {
+		return kv.ContenderWaiting
+	}
+	return kv.ContenderGranted
+}
+
+// listLockKeys returns holderKey and, unless contender is nil, its guard and check marker if they exist.
+func (m *Machine) listLockKeys(contender *coord.Contender, holderKey []byte) [][]byte {
+	keys := [][]byte{holderKey}
+	if contender == nil {
+		return keys
+	}
+	for _, key := range [][]byte{contender.GetName(), coord.FormatCheckMarker(holderKey)} {
+		if record := m.store.GetUncommitted(key); record.Lease != 0 && bytes.Equal(record.Value, holderKey) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// checkOtherKeys decides whether the caller may end target, if lockKeys are the keys that it means to end.
+func (m *Machine) checkOtherKeys(target *lease.Lease, lockKeys [][]byte, isForced bool) error {
+	switch {
+	case target.HasFlag(lease.FlagUnrenewable) || !m.hasOtherKeys(target, lockKeys):
+		return nil
+	case !isForced:
+		return errLeaseHasOtherKeys
+	case !m.canWriteLease(target):
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return nil
+}
+
+func (m *Machine) hasOtherKeys(target *lease.Lease, lockKeys [][]byte) bool {
+	m.detachHiddenKeys(target)
+	otherCount := target.GetKeyCount()
+	for _, key := range lockKeys {
+		if m.store.GetUncommitted(key).Lease == target.ID {
+			otherCount--
+		}
+	}
+	return otherCount > 0
+}
+
+// markContender tells a holder to release its lock, and returns the log time at which it is deleted otherwise.
+// Every later renewal reports the mark, so the holder's own deadline is before that time.
+func (m *Machine) markContender(contender *coord.Contender) time.Duration {
+	origin := contender.Origin
+	origin.BreakDeadline = m.leases.Find(contender.Lease).GetRenewedDeadline(m.GetLogTime())
+	m.recordLoss(contender.Lease)
+	m.totalCost += m.putContenderState(m.replaceOrigin(contender, origin), kv.ContenderBroken)
+	return origin.BreakDeadline
+}
+
+// shareContender records that a client which sees no mark may use contender, and returns its replacement.
+// That client could outlast the deadline of a mark, so its lease ends instead, unless that would end other keys.
+func (m *Machine) shareContender(contender *coord.Contender) *coord.Contender {
+	if contender.Form == coord.FormClientKey {
+		return contender
+	}
+	origin := contender.Origin
+	origin.IsShared = true
+	if origin.BreakDeadline != 0 && contender.Lease != 0 {
+		origin.BreakDeadline = 0
+		if target := m.leases.Find(contender.Lease); !m.hasOtherKeys(target, m.listLockKeys(contender, contender.Key)) {
+			m.leases.SetFlag(target, lease.FlagUnrenewable)
+		}
+	}
+	if origin == contender.Origin {
+		return contender
+	}
+	return m.replaceOrigin(contender, origin)
+}

@@ -1,0 +1,336 @@
+package fsm
+
+import (
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
+	"quorate/internal/state/coord"
+	"quorate/internal/state/lease"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/wire"
+)
+
+// ErrUpgradeNotFinalized means that a call of the Coordination service needs Version5.
+var ErrUpgradeNotFinalized = newFailure(coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED,
+	"this call needs cluster version 5: upgrade all replicas, and run `quorate upgrade finalize`")
+
+var (
+	errLeaseEnded = newFailure(coordinationpb.Failure_REASON_LEASE_ENDED, "the lease has ended or is unrenewable")
+	errKeyExists  = newFailure(coordinationpb.Failure_REASON_KEY_EXISTS,
+		"the key NAME/<lease ID> exists, but is not this lease's contender from Acquire")
+	errContenderLost = newFailure(coordinationpb.Failure_REASON_CONTENDER_LOST,
+		"the contender was deleted, marked as broken, or moved to another lease")
+	errNotGranted = newFailure(coordinationpb.Failure_REASON_NOT_GRANTED, "the contender has not been granted the lock")
+)
+
+func newFailure(reason coordinationpb.Failure_Reason, message string) error {
+	return (&coordinationpb.Failure{Reason: reason}).NewError("quorate: %s", message)
+}
+
+// applyCoordination applies a command of the Coordination service.
+func (m *Machine) applyCoordination(c *command) error {
+	if m.GetVersion() < Version5 {
+		return ErrUpgradeNotFinalized
+	}
+	request, err := decodeCoordination(c.kind, c.request)
+	if err != nil {
+		return err
+	}
+	m.totalCost += contenderCost
+	var response proto.Message
+	switch request := request.(type) {
+	case *coordinationpb.AcquireRequest:
+		response, err = m.applyAcquire(c, request)
+	case *coordinationpb.ReleaseRequest:
+		response, err = m.applyRelease(request)
+	case *coordinationpb.ProclaimRequest:
+		response, err = m.applyProclaim(request)
+	case *coordinationpb.TransferRequest:
+		response, err = m.applyTransfer(request)
+	case *coordinationpb.BreakRequest:
+		response, err = m.applyBreak(request)
+	case *coordinationpb.RaiseEpochRequest:
+		response, err = m.applyRaiseEpoch(request)
+	}
+	if err != nil {
+		return err
+	}
+	m.executor.appendHeader(m.store.GetRevision())
+	m.executor.appendMessageFields(response)
+	return nil
+}
+
+func (e *executor) appendMessageFields(message proto.Message) {
+	if !e.isResponding {
+		return
+	}
+	response, err := proto.MarshalOptions{}.MarshalAppend(e.response, message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	e.response = response
+}
+
+// checkEpoch returns the lease of a command, which is nil if it has ended. The epoch is part of the lease,
+// so the caller needs the permission to renew it.
+func (m *Machine) checkEpoch(leaseID int64, epoch uint64) (*lease.Lease, error) {
+	target := m.leases.Find(leaseID)
+	if target == nil {
+		return nil, nil //nolint:nilnil // Release succeeds without a lease.
+	}
+	if !m.canWriteLease(target) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	if current := m.leases.GetLockState(target).Epoch; epoch < current {
+		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_STALE_EPOCH, Epoch: current}
+		return nil, failure.NewError("quorate: the command has epoch %d, but its lease has epoch %d", epoch, current)
+	}
+	return target, nil
+}
+
+func isRenewable(target *lease.Lease) bool {
+	return target != nil && !target.HasFlag(lease.FlagUnrenewable)
+}
+
+// checkRenewableLease is checkEpoch for a command that needs a lease which can still be renewed.
+func (m *Machine) checkRenewableLease(leaseID int64, epoch uint64) (*lease.Lease, error) {
+	target, err := m.checkEpoch(leaseID, epoch)
+	if err == nil && !isRenewable(target) {
+		return nil, errLeaseEnded
+	}
+	return target, err
+}
+
+// raiseLockState raises each field of the state of target to that of minimum. It follows the checks of a command.
+func (m *Machine) raiseLockState(target *lease.Lease, minimum lease.LockState) lease.LockState {
+	state := m.leases.GetLockState(target)
+	state.Epoch = max(state.Epoch, minimum.Epoch)
+	state.LossRevision = max(state.LossRevision, minimum.LossRevision)
+	m.leases.SetLockState(target, state)
+	return state
+}
+
+// getLossRevision returns the value of coordinationpb.RenewResponse.LossRevision.
+func (m *Machine) getLossRevision(target *lease.Lease) int64 {
+	revision := m.leases.GetLockState(target).LossRevision
+	if revision == 0 {
+		return 0
+	}
+	return max(revision, m.locks.RangeLossRevision)
+}
+
+func (m *Machine) applyRaiseEpoch(request *coordinationpb.RaiseEpochRequest) (proto.Message, error) {
+	target := m.leases.Find(request.Lease)
+	switch {
+	case target == nil:
+		return nil, errLeaseEnded
+	case !m.canWriteLease(target):
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	state := m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
+	return &coordinationpb.RaiseEpochResponse{Epoch: state.Epoch}, nil
+}
+
+func (m *Machine) applyAcquire(c *command, request *coordinationpb.AcquireRequest) (proto.Message, error) {
+	if !coord.CanUseLock(m.executor.access, request.Name) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	target, err := m.checkRenewableLease(request.Lease, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	contender, err := m.findOrCreateAcquired(c, request)
+	if err != nil {
+		return nil, err
+	}
+	response := new(coordinationpb.AcquireResponse)
+	minimum := lease.LockState{Epoch: request.Epoch}
+	if contender != nil {
+		minimum.LossRevision = 1
+	}
+	m.raiseLockState(target, minimum)
+	if contender != nil && m.executor.isResponding {
+		record := m.store.GetUncommitted(contender.Key)
+		record.Value = nil
+		response.Contender = describeContender(nil, &record, contender.Form, contender.State)
+	}
+	return response, nil
+}
+
+// findOrCreateAcquired returns nil if request.OnlyIfFree prevents the creation.
+func (m *Machine) findOrCreateAcquired(c *command, request *coordinationpb.AcquireRequest) (*coord.Contender, error) {
+	put := wire.PutRequest{Key: coord.FormatKey(request.Name, request.Lease), Value: request.Value, Lease: request.Lease}
+	existing, record := m.findContender(put.Key)
+	if existing != nil && existing.Form == coord.FormCoordination && existing.Lease == request.Lease {
+		return existing, nil
+	}
+	for moved := range m.skipDeleted(m.locks.ScanMoved(request.Name, request.Lease, coord.Position{})) {
+		if moved.Form == coord.FormCoordination {
+			return moved, nil
+		}
+	}
+	if record.Version != 0 {
+		return nil, errKeyExists
+	}
+	if err := m.checkRestoreDelay(); err != nil {
+		return nil, err
+	}
+	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.name), ChecksLoss: request.ChecksLossRevision}
+	if request.OnlyIfFree && !m.isFree(request.Name, &origin) {
+		return nil, nil //nolint:nilnil // The response has no contender.
+	}
+	return m.createContender(&put, origin)
+}
+
+// isFree reports whether a new contender with origin is granted at once.
+func (m *Machine) isFree(name []byte, origin *coord.Origin) bool {
+	return m.findFirstContender(name) == nil && !m.isDelayedByTryLock(name, origin)
+}
+
+// beginCheckedPut opens the executor's transaction, and applies the limits of a client's put to request.
+func (m *Machine) beginCheckedPut(request *wire.PutRequest) (*mvcc.Transaction, error) {
+	e := &m.executor
+	e.transaction = m.store.Begin()
+	err := e.preparePut(request)
+	e.endPlanning()
+	return e.transaction, err
+}
+
+// putContender executes request on apply's own behalf, and gives the key state. The caller updates the table.
+func (m *Machine) putContender(transaction *mvcc.Transaction, request *wire.PutRequest, state kv.ContenderState) {
+	previous := transaction.PutContender(request.Key, request.Value, request.Lease, request.CreatorID, state)
+	m.changeHash += transaction.GetLastPutHash()
+	m.accountForPut(request, &previous)
+}
+
+// createContender commits request, whose key is that of coord.FormatKey and is absent. It runs in applyLimitedWrite.
+func (m *Machine) createContender(request *wire.PutRequest, origin coord.Origin) (*coord.Contender, error) {
+	transaction, err := m.beginCheckedPut(request)
+	if err != nil {
+		return nil, err
+	}
+	record := kv.KeyValue{Key: request.Key, Lease: request.Lease, ContenderState: kv.ContenderWaiting}
+	if m.isFree(coord.ParseName(request.Key), &origin) {
+		record.ContenderState = kv.ContenderGranted
+	}
+	m.putContender(transaction, request, record.ContenderState)
+	record.CreateRevision = transaction.Commit()
+	origin.CreateTime = m.GetLogTime()
+	contender := coord.NewContender(&record, origin)
+	m.locks.Insert(contender)
+	m.hashOrigin(contender)
+	if contender.State == kv.ContenderGranted {
+		m.countGrant(contender)
+	}
+	return contender, nil
+}
+
+// rewriteContender commits request, which names the key of contender and keeps its state. A guard follows the lease.
+// It runs in applyLimitedWrite.
+func (m *Machine) rewriteContender(contender *coord.Contender, request *wire.PutRequest) error {
+	transaction, err := m.beginCheckedPut(request)
+	if err != nil {
+		return err
+	}
+	m.putContender(transaction, request, contender.State)
+	if request.Lease != contender.Lease {
+		m.locks.SetLease(contender, request.Lease)
+		if contender.IsAcquiredHolder() && m.hasGuard(contender.Key) {
+			m.putGuard(transaction, contender)
+		}
+	}
+	transaction.Commit()
+	return nil
+}
+
+func (m *Machine) applyRelease(request *coordinationpb.ReleaseRequest) (proto.Message, error) {
+	if !coord.CanUseQueue(m.executor.access, coord.ParseName(request.Key)) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	target, err := m.checkEpoch(request.Lease, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if target != nil {
+		m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
+	}
+	contender, _ := m.findContender(request.Key)
+	if contender == nil || contender.Token != request.Token || (contender.Lease != request.Lease && contender.Lease != 0) {
+		return new(coordinationpb.ReleaseResponse), nil
+	}
+	state := m.getEffectiveState(contender)
+	transaction := m.store.Begin()
+	m.touchIfProtected(contender.Key)
+	m.forgetContender(contender)
+	m.deleteForgottenKey(transaction, contender.Key)
+	m.commitWrite(transaction)
+	m.totalCost += operationCost
+	return &coordinationpb.ReleaseResponse{PreviousState: coordinationpb.ContenderState(state)}, nil
+}
+
+// contenderRequest is a command for a contender of its own lease.
+type contenderRequest interface {
+	GetKey() []byte
+	GetLease() int64
+	GetEpoch() uint64
+	GetToken() int64
+}
+
+// findIntactContender authorizes request, and returns its lease and its contender, which is not marked.
+func (m *Machine) findIntactContender(request contenderRequest) (*lease.Lease, *coord.Contender, error) {
+	if !coord.CanUseQueue(m.executor.access, coord.ParseName(request.GetKey())) {
+		return nil, nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	target, err := m.checkRenewableLease(request.GetLease(), request.GetEpoch())
+	if err != nil {
+		return nil, nil, err
+	}
+	contender, _ := m.findContender(request.GetKey())
+	if contender == nil || contender.Token != request.GetToken() || contender.Lease != target.ID ||
+		contender.Form == coord.FormClientKey || contender.State == kv.ContenderBroken {
+		return nil, nil, errContenderLost
+	}
+	return target, contender, nil
+}
+
+func (m *Machine) applyProclaim(request *coordinationpb.ProclaimRequest) (proto.Message, error) {
+	target, contender, err := m.findIntactContender(request)
+	if err != nil {
+		return nil, err
+	}
+	if contender.State != kv.ContenderGranted {
+		return nil, errNotGranted
+	}
+	put := wire.PutRequest{Key: contender.Key, Value: request.Value, Lease: contender.Lease}
+	if err := m.rewriteContender(contender, &put); err != nil {
+		return nil, err
+	}
+	m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
+	return new(coordinationpb.ProclaimResponse), nil
+}
+
+func (m *Machine) applyTransfer(request *coordinationpb.TransferRequest) (proto.Message, error) {
+	source, contender, err := m.findIntactContender(request)
+	if err != nil {
+		return nil, err
+	}
+	destination := m.leases.Find(request.NewLease)
+	if !m.canWriteLease(destination) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	if !isRenewable(destination) {
+		return nil, errLeaseEnded
+	}
+	put := wire.PutRequest{Key: contender.Key, Lease: request.NewLease, IgnoresValue: true}
+	if err := m.rewriteContender(contender, &put); err != nil {
+		return nil, err
+	}
+	m.recordHolderLease(destination)
+	m.raiseLockState(source, lease.LockState{Epoch: request.Epoch})
+	m.raiseLockState(destination, lease.LockState{LossRevision: 1})
+	return new(coordinationpb.TransferResponse), nil
+}

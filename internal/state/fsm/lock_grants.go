@@ -1,0 +1,164 @@
+package fsm
+
+import (
+	"math"
+	"time"
+
+	"quorate/internal/kv"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/coord"
+	"quorate/internal/wire"
+)
+
+// All constants of this file determine how entries apply. See journal/coordination-state.md.
+const (
+	// contenderCost is that of a change of the table of contenders, besides that of the key's put or delete.
+	contenderCost Cost = 8
+	// grantStepCost allows 128 grants. That is the limit for those of one command or expiry,
+	// and for those of the backlog per grantStepInterval of log time, which take about a quarter of the apply loop.
+	grantStepCost     Cost = 2048
+	grantStepInterval      = time.Millisecond
+	// maxGrantSteps bounds the backlog's part of one entry.
+	maxGrantSteps = 16
+	// maxBrokenPerEntry bounds the marked contenders that one entry deletes.
+	maxBrokenPerEntry = 128
+)
+
+// touchName makes grantTouchedNames inspect name, which must stay valid until then.
+func (m *Machine) touchName(name []byte) {
+	if m.GetVersion() >= Version5 {
+		m.touchedNames = append(m.touchedNames, name)
+	}
+}
+
+// touchIfProtected follows the end of a lease of key, which may be a try-lock that delays a grant.
+func (m *Machine) touchIfProtected(key []byte) {
+	if !m.locks.HasAcquired() {
+		return
+	}
+	// A hidden contender only causes an inspection without effect.
+	if contender := m.locks.FindAcquired(key); contender != nil {
+		m.touchName(contender.GetName())
+	}
+}
+
+// isDelayedByTryLock reports whether the key NAME delays the grant of the first contender of name, which has form.
+func (m *Machine) isDelayedByTryLock(name []byte, origin *coord.Origin) bool {
+	return origin.Form == coord.FormCoordination && m.store.GetUncommitted(name).Lease != 0
+}
+
+// findDueWaiter returns the contender of name whose grant is due, or nil.
+func (m *Machine) findDueWaiter(name []byte) *coord.Contender {
+	first := m.findFirstContender(name)
+	if first == nil || first.State != kv.ContenderWaiting || m.isDelayedByTryLock(name, &first.Origin) {
+		return nil
+	}
+	return first
+}
+
+// grantTouchedNames follows the commit of a write. It makes the grants that are now due, each at a revision of its
+// own, and adds those beyond grantStepCost to the backlog. It returns their cost.
+func (m *Machine) grantTouchedNames() Cost { return m.grantWithin(grantStepCost) }
+
+func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
+	// The deletion of a waiter that has lost its permission touches its name again.
+	for index := 0; index < len(m.touchedNames); index++ {
+		name := m.touchedNames[index]
+		switch waiter := m.findDueWaiter(name); {
+		case waiter == nil:
+		case cost < maxCost:
+			cost += m.grantWaiter(waiter)
+		default:
+			m.locks.Backlog.Push(name)
+		}
+	}
+	clear(m.touchedNames)
+	m.touchedNames = m.touchedNames[:0]
+	m.totalCost += cost
+	return cost
+}
+
+// grantWaiter grants waiter, or deletes it if its user has lost a permission that it needed to enter the queue.
+func (m *Machine) grantWaiter(waiter *coord.Contender) Cost {
+	if !m.isStillPermitted(waiter) {
+		transaction := m.store.Begin()
+		m.deleteKey(transaction, waiter.Key)
+		m.commitWrite(transaction)
+		return contenderCost + operationCost
+	}
+	m.countGrant(waiter)
+	return m.putContenderState(waiter, kv.ContenderGranted)
+}
+
+// isStillPermitted ignores the credential of the waiter's command, which its client may have replaced since.
+func (m *Machine) isStillPermitted(waiter *coord.Contender) bool {
+	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: waiter.User})
+	switch {
+	case err != nil:
+		return false
+	case waiter.Form == coord.FormCoordination:
+		return coord.CanUseLock(user.Access, waiter.GetName())
+	}
+	return coord.CanUseQueue(user.Access, waiter.GetName())
+}
+
+func (m *Machine) countGrant(contender *coord.Contender) {
+	if !m.IsReplaying {
+		m.locks.CountGrant(m.GetLogTime() - contender.CreateTime)
+	}
+}
+
+// putContenderState commits a put of contender with state that keeps its value and lease, and returns its cost.
+func (m *Machine) putContenderState(contender *coord.Contender, state kv.ContenderState) Cost {
+	transaction := m.store.Begin()
+	record, _ := transaction.Get(contender.Key)
+	request := wire.PutRequest{Key: contender.Key, Value: record.Value, Lease: record.Lease}
+	m.putContender(transaction, &request, state)
+	m.locks.SetState(contender, state)
+	transaction.Commit()
+	return contenderCost + getPutCost(&request)
+}
+
+// advanceLocks deletes the marked contenders that are due at logTime, and continues the backlog of grants.
+func (m *Machine) advanceLocks(previousTime, logTime time.Duration) {
+	if m.locks.Backlog.IsEmpty() && m.getLockDeadline() > logTime {
+		return
+	}
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
+	m.deleteBrokenContenders(logTime)
+	stepCount := min(logTime/grantStepInterval-previousTime/grantStepInterval, maxGrantSteps)
+	for remainingCost := Cost(stepCount) * grantStepCost; remainingCost > 0 && !m.locks.Backlog.IsEmpty(); {
+		m.touchName(m.locks.Backlog.Pop())
+		remainingCost -= max(m.grantWithin(remainingCost), contenderCost)
+	}
+}
+
+func (m *Machine) deleteBrokenContenders(logTime time.Duration) {
+	for deletedCount := 0; deletedCount < maxBrokenPerEntry; {
+		contender := m.locks.FindFirstMarked()
+		if contender == nil || contender.BreakDeadline > logTime {
+			return
+		}
+		if m.removeIfDeleted(contender) {
+			continue
+		}
+		transaction := m.store.Begin()
+		m.deleteKey(transaction, contender.Key)
+		m.commitWrite(transaction)
+		m.grantTouchedNames()
+		deletedCount++
+	}
+}
+
+// getLockDeadline returns a lower bound of the log time at which advanceLocks has work, or math.MaxInt64.
+func (m *Machine) getLockDeadline() time.Duration {
+	deadline := time.Duration(math.MaxInt64)
+	if first := m.locks.FindFirstMarked(); first != nil {
+		deadline = first.BreakDeadline
+	}
+	if !m.locks.Backlog.IsEmpty() {
+		deadline = min(deadline, m.GetLogTime()+grantStepInterval)
+	}
+	return deadline
+}

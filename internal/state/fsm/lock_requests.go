@@ -1,0 +1,70 @@
+package fsm
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/wire"
+)
+
+// coordinationCost is the estimate for a command of the Coordination service, with the grant that it may cause.
+const coordinationCost = 2 * (operationCost + contenderCost)
+
+// PrepareCoordination is PreparePut for the request of a kind from KindAcquire to KindRaiseEpoch.
+func (m *Machine) PrepareCoordination(kind Kind, message []byte) (Write, error) {
+	if m.GetVersion() < Version5 {
+		return Write{}, ErrUpgradeNotFinalized
+	}
+	_, err := decodeCoordination(kind, message)
+	return Write{Kind: kind, Request: message, Cost: coordinationCost}, err
+}
+
+// decodeCoordination returns the valid request of a command of kind.
+func decodeCoordination(kind Kind, message []byte) (proto.Message, error) {
+	var request proto.Message
+	switch kind { //nolint:exhaustive // The other kinds are not of the Coordination service.
+	case KindAcquire:
+		request = new(coordinationpb.AcquireRequest)
+	case KindRelease:
+		request = new(coordinationpb.ReleaseRequest)
+	case KindProclaim:
+		request = new(coordinationpb.ProclaimRequest)
+	case KindTransfer:
+		request = new(coordinationpb.TransferRequest)
+	case KindBreak:
+		request = new(coordinationpb.BreakRequest)
+	case KindRaiseEpoch:
+		request = new(coordinationpb.RaiseEpochRequest)
+	default:
+		panic(unknownKindError(kind))
+	}
+	if proto.Unmarshal(message, request) != nil {
+		return nil, wire.ErrMalformed
+	}
+	if field := findMissingField(request); field != "" {
+		return nil, status.Errorf(codes.InvalidArgument, "quorate: the request has no %s", field)
+	}
+	return request, nil
+}
+
+// findMissingField returns the name of a required field that request lacks, or "".
+func findMissingField(request proto.Message) string {
+	if named, hasField := request.(interface{ GetName() []byte }); hasField && len(named.GetName()) == 0 {
+		return "name"
+	}
+	if keyed, hasField := request.(interface{ GetKey() []byte }); hasField && len(keyed.GetKey()) == 0 {
+		return "key"
+	}
+	if leased, hasField := request.(interface{ GetLease() int64 }); hasField && leased.GetLease() == 0 {
+		return "lease"
+	}
+	if fenced, hasField := request.(interface{ GetToken() int64 }); hasField && fenced.GetToken() <= 0 {
+		return "token"
+	}
+	if transfer, isTransfer := request.(*coordinationpb.TransferRequest); isTransfer && transfer.NewLease == 0 {
+		return "new_lease"
+	}
+	return ""
+}
