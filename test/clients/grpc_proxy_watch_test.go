@@ -217,22 +217,25 @@ func TestGRPCProxyIsRecognizedAtEachEndpoint(t *testing.T) {
 	}
 }
 
-// grpc-proxy infers the leader from its watch of __lostleader, so a server must neither refuse that watch nor keep it without a quorum.
-func TestGRPCProxyDetectsLostLeader(t *testing.T) {
+// grpc-proxy 3.7 looks for require-leader in the outgoing metadata of a call, so it reports a lost leader to no client. Their watches must resume.
+func TestWatchBehindGRPCProxyContinuesAfterLossOfLeader(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	ctx := clientv3.WithRequireLeader(testutil.NewContext(t))
-	store := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0]))
-	var watch clientv3.WatchChan
-	cluster.WaitUntil(t, "a watch that requires a leader is created", func() error {
-		watch = store.Watch(ctx, "key", clientv3.WithCreatedNotify())
-		return new(<-watch).Err()
-	})
-	testutil.RequireResult(store.Put(ctx, "key", ""))(t)
-	if response := <-watch; len(response.Events) != 1 {
-		t.Fatalf("the response is %v, expected an event", response)
-	}
+	watch := c.NewClient(startGRPCProxy(t, c.GetEndpoints()[0])).Watch(ctx, "key", clientv3.WithCreatedNotify())
+	directWatch := c.NewClient(c.GetEndpoints()[0]).Watch(ctx, "key", clientv3.WithCreatedNotify())
+	testutil.RequireNoError(t, new(<-watch).Err())
+	testutil.RequireNoError(t, new(<-directWatch).Err())
 	c.Replicas[1].Kill()
 	c.Replicas[2].Kill()
-	requireErrorIs(t, new(<-watch).Err(), rpctypes.ErrNoLeader)
+	requireErrorIs(t, new(<-directWatch).Err(), rpctypes.ErrNoLeader)
+	c.StartAll()
+	store := c.NewClient()
+	cluster.WaitUntil(t, "a put succeeds", func() error {
+		_, err := store.Put(ctx, "key", "")
+		return err
+	})
+	if response := <-watch; len(response.Events) == 0 || !response.Events[0].IsCreate() {
+		t.Fatalf("the response is %v, expected the creation of the key", response)
+	}
 }
