@@ -125,8 +125,8 @@ func (c *forwardedCall) classifyRequest() error {
 			c.queued.Class = flow.ClassEssential
 		}
 	}
-	// A refused release would leave its lock held, and a worker without a lease can do nothing.
-	if kind := c.method.kind; kind == batchrpc.KindDelete || kind == batchrpc.KindRevoke || kind == batchrpc.KindGrant {
+	// A delete may be the release of a lock.
+	if c.method.kind == batchrpc.KindDelete || c.method.isEssential() {
 		c.queued.Class = flow.ClassEssential
 	}
 	if c.isWrite = c.method.kind.IsWrite(); c.isWrite && len(c.request) > wire.MaxRequestBytes {
@@ -142,7 +142,7 @@ func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 		// A keepalive stream limits its renewals itself, by flow control.
 		c.startAttempt(flushQueue)
 	case c.isWrite:
-		c.queued.IsHeld = c.needsHold()
+		c.queued.IsHeld = c.method.needsConfirmation() && c.needsHold()
 		c.enterLane(flushQueue, c.proxy.writes)
 	case c.fitsBatch():
 		c.queued.Class = flow.ClassUnordered

@@ -84,7 +84,7 @@ func (o *callOrder) hasChangesLocked() bool {
 
 // addCall leads to c.startInOrder, or refuses c.
 func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
-	if c.method.isRepeatable && !o.hasCalls() {
+	if !c.method.needsConfirmation() && !o.hasCalls() {
 		c.startInOrder(flushQueue)
 		return
 	}
@@ -98,7 +98,7 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) 
 	p.order, p.clientID, p.startTick = o, c.caller.ClientID, o.tickCount
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
-	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
+	p.isConfirmed = !c.method.needsConfirmation() || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
 	if o.suspended[p.clientID] != nil && !p.isConfirmed {
 		o.suspendLocked(p)
 	} else {

@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -19,6 +20,8 @@ type method struct {
 	isRepeatable bool
 	// isIndependent means that the calls do not wait for earlier writes.
 	isIndependent bool
+	// isFenced is that of batchrpc.Command.
+	isFenced bool
 	// isSerial selects the changeQueue.
 	isSerial bool
 	// convertError, if not nil, returns the client's error for a failed call.
@@ -28,6 +31,15 @@ type method struct {
 }
 
 func (m *method) isBatched() bool { return m.kind != 0 }
+
+// needsConfirmation reports whether a call may be sent only while its client is known to wait. See callOrder.
+func (m *method) needsConfirmation() bool { return !m.isRepeatable && !m.isFenced }
+
+// isEssential is true if a refusal would leave a lock held, or a worker without a lease, which can then do nothing.
+func (m *method) isEssential() bool {
+	command := m.kind.GetCommand()
+	return m.kind == batchrpc.KindGrant || m.kind == batchrpc.KindRevoke || command != nil && !command.AddsData
+}
 
 var (
 	rangeMethod   = &method{path: pb.KV_Range_FullMethodName, kind: batchrpc.KindRange, isRepeatable: true}
@@ -51,6 +63,7 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 	for _, path := range []string{pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName, pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName} {
 		methods = append(methods, &method{path: path, isRepeatable: true, isSerial: true})
 	}
+	methods = append(methods, listCoordinationMethods()...)
 	// A later registration of a path replaces the earlier one.
 	methods = append(methods, rangeMethod, fetchMethod,
 		&method{path: wire.ListLeasedKeysMethod, isRepeatable: true},
@@ -65,11 +78,12 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 	for _, m := range methods {
 		router.HandleUnary(m.path, p.newUnaryHandler(m))
 		// As on a replica, a saturated poller refuses KV calls and logins to make room for those of leases.
-		if (m.isBatched() && m.kind != batchrpc.KindGrant && m.kind != batchrpc.KindRevoke) || m.path == pb.Auth_Authenticate_FullMethodName {
+		if (m.isBatched() && !m.isEssential()) || m.path == pb.Auth_Authenticate_FullMethodName {
 			router.RefuseUnderOverload(m.path, func(_ rpc.CallInfo, callCount int) { p.refusalCount.Add(uint64(callCount)) })
 		}
 	}
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.acceptKeepAlive)
+	router.HandleUnary(coordinationpb.Coordination_Renew_FullMethodName, p.handleRenew)
 	router.HandleUnknown(func(path string) rpc.StreamHandler {
 		return p.newRelayHandler(&method{path: path, isRepeatable: path == pb.KV_RangeStream_FullMethodName || path == pb.Maintenance_Snapshot_FullMethodName})
 	})

@@ -79,11 +79,19 @@ func (b *Backend) newAuditLogger(info rpc.CallInfo, connectionHost, action strin
 // Any client can cause failures, so only those of the root role are exempt from the rate limit.
 func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog.Attr) (logOutcome func(err error)) {
 	info := rpc.GetCallInfo(ctx)
-	logger, isRoot := b.newAuditLogger(info, info.GetRemoteHost(), action), b.replica.IsVerified() && b.CheckRootAccess(info) == nil
-	return func(err error) {
+	logResult := b.beginCallAudit(info, info.GetRemoteHost(), action, details...)
+	return func(err error) { logResult(err) }
+}
+
+// beginCallAudit is beginAudit for a caller that connectionHost may relay. Only a success is logged with results.
+func (b *Backend) beginCallAudit(info rpc.CallInfo, connectionHost, action string, details ...slog.Attr) func(err error, results ...slog.Attr) {
+	logger := b.newAuditLogger(info, connectionHost, action)
+	isRoot := b.replica.IsVerified() && b.CheckRootAccess(info) == nil
+	return func(err error, results ...slog.Attr) {
+		ctx := context.Background()
 		switch {
 		case err == nil:
-			logger.LogAttrs(ctx, slog.LevelInfo, "audit", details...)
+			logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(details, results...)...)
 		case isRoot || b.countRefusals(status.Convert(err), 1) > 0:
 			logger.LogAttrs(ctx, slog.LevelWarn, "audit", append(details, slog.String("error", status.Convert(err).Message()))...)
 		}

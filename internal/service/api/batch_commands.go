@@ -30,6 +30,13 @@ var commandKinds = [...]fsm.Kind{
 	batchrpc.KindNoOp:     fsm.KindRefusal,
 }
 
+func getCommandKind(kind batchrpc.Kind) fsm.Kind {
+	if kind > batchrpc.KindNoOp {
+		return fsm.Kind(kind)
+	}
+	return commandKinds[kind]
+}
+
 // heldCommands wait for a barrier, because the local state was stale, did not accept a caller, or did not know a session.
 // Writes that arrive meanwhile wait too, so that they are proposed in order.
 type heldCommands struct {
@@ -46,6 +53,7 @@ type batchedCommand struct {
 	startTime time.Duration
 	// writer is the caller of a refusal.
 	writer auth.Identity
+	audit  commandAudit
 }
 
 type heldCommand struct {
@@ -131,6 +139,9 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 		return true
 	}
 	identity, write, err := c.checkRequest(current)
+	if err == nil {
+		c.audit = b.beginCommandAudit(c.Caller, c.owner.stream.Transport, write)
+	}
 	// A proposed refusal would be the write's final outcome. The proxy sends the same number again on its next connection.
 	if err != nil && errors.Is(b.checkConnection(b.machine.GetAuthState(), c.Caller), batchrpc.ErrRevokedProxy) {
 		c.failCopy(flushQueue, batchrpc.ErrRevokedProxy)
@@ -167,7 +178,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 
 func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity, write fsm.Write, err error) {
 	b := c.owner.backend
-	switch write = (fsm.Write{Kind: commandKinds[c.Kind], Request: c.Body}); {
+	switch write = (fsm.Write{Kind: getCommandKind(c.Kind), Request: c.Body}); {
 	case c.Kind == batchrpc.KindNoOp:
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case c.IsUnnumberedWrite():
@@ -176,6 +187,9 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 		err = rpctypes.ErrGRPCRequestTooLarge
 	case c.Kind != batchrpc.KindRegister:
 		write, err = b.checkWrite(write.Kind, c.Body)
+	}
+	if isVersionRefusal(err) && current != stateConfirmed {
+		return identity, write, errAuthStateBehind
 	}
 	if err == nil && c.Kind.IsWrite() {
 		err = b.admitCall(c.Caller)
@@ -204,6 +218,9 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 }
 
 func (c *batchedCommand) buildRefusal(err error) []byte {
+	if c.owner.backend.machine.GetVersion() < fsm.Version5 {
+		err = wire.RemoveStatusDetails(err)
+	}
 	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, c.writer, nil), err)
 }
 
@@ -222,6 +239,7 @@ func (c *batchedCommand) failCopy(flushQueue *rpc.FlushQueue, err error) {
 
 func (c *batchedCommand) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	b := c.owner.backend
+	c.audit.logResult(result)
 	switch err := result.Err; err {
 	case nil:
 		b.observeBatched(flushQueue, c.Kind, max(flushQueue.GetPollTime()-c.startTime, 0), nil)
@@ -237,7 +255,7 @@ func (c *batchedCommand) completeCommand(flushQueue *rpc.FlushQueue, result *fsm
 		c.failCopy(flushQueue, convertError(err))
 	default:
 		c.owner.observeFailure(flushQueue, &c.batchedRequest, err)
-		c.finishCommand(flushQueue, batchrpc.NewErrorResponse(err))
+		c.finishCommand(flushQueue, batchrpc.NewErrorResponse(restoreStatusDetails(err)))
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/wire"
 )
 
-// RegisterKV adds etcd's KV service, and the methods that proxies call, to router.
+// RegisterKV adds etcd's KV service, the Coordination service, and the methods that proxies call, to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.KV_Range_FullMethodName, backend.handleRange)
 	router.HandleUnary(pb.KV_Put_FullMethodName, backend.buildWriteHandler(fsm.KindPut))
@@ -23,6 +23,7 @@ func RegisterKV(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildWriteHandler(fsm.KindCompact))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
 	registerProxyService(router, backend)
+	registerCoordination(router, backend)
 	for _, method := range []string{pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName} {
 		router.RefuseUnderOverload(method, backend.buildRefusalObserver(method))
 	}
@@ -126,18 +127,23 @@ func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (write fsm.Write, er
 		write, err = b.machine.PrepareRevoke(message)
 	case fsm.KindCompact:
 		write, err = fsm.PrepareCompaction(message)
-	default:
+	case fsm.KindLeaseRenew:
 		_, err = wire.DecodeInt(message, wire.LeaseIDField)
+	default:
+		write, err = b.checkCommand(kind, message)
 	}
 	return write, cmp.Or(err, checkRequestSize(message))
 }
 
 func (b *Backend) buildWriteHandler(kind fsm.Kind) rpc.UnaryHandler {
 	return func(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
-		if write, err := b.checkWrite(kind, message); err != nil {
-			call.Fail(flushQueue, err)
-		} else {
+		switch write, err := b.checkWrite(kind, message); {
+		case err == nil:
 			b.startWrite(flushQueue, call, write)
+		case isVersionRefusal(err):
+			b.repeatCheckAfterBarrier(flushQueue, call, kind, message)
+		default:
+			call.Fail(flushQueue, err)
 		}
 	}
 }

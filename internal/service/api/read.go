@@ -25,6 +25,7 @@ const (
 	readTimeToLive
 	readLeases
 	readLeasedKeys
+	readContenders
 )
 
 // pendingRead is a unary call that only reads.
@@ -126,6 +127,8 @@ func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]by
 		includesKeys, _ := wire.DecodeInt(r.request, wire.TimeToLiveKeysField)
 		id, _ := wire.DecodeInt(r.request, wire.LeaseIDField)
 		return query.ReadTimeToLive(&r.options, id, includesKeys != 0)
+	case readContenders:
+		return evaluateListing(query, &r.options, r.request)
 	default:
 		return query.ReadLeases(&r.options)
 	}

@@ -59,6 +59,10 @@ func FindRequestKey(kind batchrpc.Kind, request []byte) []byte {
 	case batchrpc.KindTxn, batchrpc.KindReadTxn:
 		return wire.FindFirstTxnKey(request)
 	}
+	if kind.GetCommand() != nil {
+		// A command's first field is its name or its key, if it has one.
+		return wire.FindKey(request)
+	}
 	return nil
 }
 

@@ -18,6 +18,7 @@ const maxPooledBufferBytes = 16 << 10
 type pendingWrite struct {
 	backend *Backend
 	call    rpc.Call
+	audit   commandAudit
 }
 
 var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
@@ -41,7 +42,10 @@ func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fs
 
 func (b *Backend) proposeWrite(flushQueue *rpc.FlushQueue, call rpc.Call, identity auth.Identity, write fsm.Write) {
 	pending := pendingWritePool.Get().(*pendingWrite)
-	pending.backend, pending.call = b, call
+	*pending = pendingWrite{backend: b, call: call, audit: b.beginCommandAudit(call, call, write)}
+	if write.Kind == fsm.KindLeaseRenew {
+		b.renewalCount.Add(1)
+	}
 	b.deferRequest(flushQueue, getClientKey(call), &groupedWaiter{other: pending}, identity, write)
 }
 
@@ -51,6 +55,7 @@ func (w *pendingWrite) isCanceled() bool {
 }
 
 func (w *pendingWrite) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
+	w.audit.logResult(result)
 	if result.LargeDelete != nil {
 		w.backend.logLargeDelete(w.call, w.call.GetRemoteHost(), result)
 	}

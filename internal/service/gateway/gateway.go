@@ -76,6 +76,7 @@ func newAPIMux(conn, dataConn grpc.ClientConnInterface) *runtime.ServeMux {
 		etcdgateway.RegisterAuthHandlerClient(ctx, mux, etcdserverpb.NewAuthClient(dataConn)),
 		lockgateway.RegisterLockHandlerClient(ctx, mux, v3lockpb.NewLockClient(dataConn)),
 		electiongateway.RegisterElectionHandlerClient(ctx, mux, v3electionpb.NewElectionClient(dataConn)),
+		registerCoordination(mux, dataConn),
 	); err != nil {
 		panic(fmt.Sprintf("register the generated gateway routes: %v", err))
 	}

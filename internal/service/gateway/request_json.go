@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/wire"
 )
@@ -29,7 +30,7 @@ var (
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}}
 	// exactFieldPattern matches the names of the fields that hold a revision or an ID, in both of protojson's spellings.
-	exactFieldPattern = regexp.MustCompile(`^(\w*[rR]evision|rev|lease|\w*ID)$`)
+	exactFieldPattern = regexp.MustCompile(`^(\w*[rR]evision|rev|(new_?)?[lL]ease|token|epoch|\w*ID)$`)
 	exponentPattern   = regexp.MustCompile(`^\d+(?:\.(\d+))?[eE]\+?(\d+)$`)
 )
 
@@ -52,6 +53,14 @@ func (m *exactMarshaler) decodeDocument(document []byte, request any) error {
 		return err
 	}
 	return m.Unmarshal(document, request)
+}
+
+// decodeStrictly is decodeDocument for Quorate's own methods. It refuses an unknown field, which may be a misspelled option.
+func (*exactMarshaler) decodeStrictly(document []byte, request proto.Message) error {
+	if err := checkExactNumbers(document); err != nil {
+		return err
+	}
+	return protojson.Unmarshal(document, request)
 }
 
 // countObjects refuses a text with more objects than any valid request has. protojson would build them all before any limit is checked.

@@ -44,12 +44,12 @@ func (m *methodStatistics) getLatency() (sum distribution) {
 	return sum
 }
 
-// measureMethods wraps router's raw unary handlers: those of the KV service, and lease grants and revocations.
+// measureMethods wraps router's raw unary handlers: those of the KV and Coordination services, and lease grants and revocations.
 func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistics {
 	var methods []*methodStatistics
 	router.WrapUnaryHandlers(func(method string, handler rpc.UnaryHandler) rpc.UnaryHandler {
 		statistics := &methodStatistics{name: path.Base(method), backend: backend, sampler: backend.GetSampler()}
-		for kind := range batchrpc.KindNoOp {
+		for kind := range batchrpc.KindLimit {
 			if kind.GetMethod() == method {
 				statistics.kind = kind
 			}
@@ -65,7 +65,7 @@ func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistic
 
 // buildBatchObserver counts the requests of proxies' batches as calls of their methods.
 func buildBatchObserver(methods []*methodStatistics) api.BatchObserver {
-	var methodsByKind [batchrpc.KindNoOp + 1]*methodStatistics
+	var methodsByKind [batchrpc.KindLimit]*methodStatistics
 	for kind := range methodsByKind {
 		name := path.Base(batchrpc.Kind(kind).GetMethod())
 		if index := slices.IndexFunc(methods, func(m *methodStatistics) bool { return m.name == name }); index >= 0 {

@@ -43,6 +43,8 @@ type pendingRequest struct {
 	sendTime    time.Duration
 	pollerIndex int32
 	isAnswered  bool
+	// isUnsupported means that the request was sent as a KindNoOp, because the upstream does not know its kind.
+	isUnsupported bool
 }
 
 func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
@@ -57,6 +59,12 @@ func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request 
 		request.Deadline = 0
 	} else {
 		request.Deadline = max(request.Deadline-pending.sendTime, 1)
+	}
+	if request.Kind > KindNoOp && s.upstream.GetVersion() < VersionCoordination {
+		// The write's number must not leave a gap.
+		request.Kind = KindNoOp
+		request.Body = nil
+		pending.isUnsupported = true
 	}
 	s.encoder.appendRequest(&request)
 	pending.pollerIndex = int32(flushQueue.GetShardIndex())
@@ -184,6 +192,9 @@ func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue) error {
 		}
 		request.isAnswered = true
 		s.unansweredCount--
+		if request.isUnsupported {
+			explainUnsupportedCommand(response)
+		}
 		if s.pacer.isSampled(answer.requestID) {
 			s.pacer.finishSample(flushQueue.ReadClock())
 		}

@@ -42,7 +42,7 @@ const (
 // Kind is the type of a request. Each comment names the encoding of the body.
 type Kind byte
 
-// The kinds from KindPut on are writes.
+// The kinds from KindPut on are writes. Those above KindNoOp are the fsm.Kind of a Command.
 const (
 	kindCaller   Kind = iota
 	KindRange         // etcdserverpb.RangeRequest
@@ -69,8 +69,20 @@ var methodsByKind = map[Kind]string{
 	KindRevoke:  pb.Lease_LeaseRevoke_FullMethodName,
 }
 
-// GetMethod returns the path of etcd's unary method that k stands for, or "".
-func (k Kind) GetMethod() string { return methodsByKind[k] }
+// GetMethod returns the path of the unary method that k stands for, or "".
+func (k Kind) GetMethod() string {
+	if command := k.GetCommand(); command != nil {
+		return command.Method
+	}
+	return methodsByKind[k]
+}
+
+// KindLimit exceeds every Kind.
+const KindLimit Kind = deadlineFlag
+
+func isKnownKind(kind uint64) bool {
+	return kind != uint64(kindCaller) && (kind <= uint64(KindNoOp) || kind < uint64(KindLimit) && commands[kind] != nil)
+}
 
 // IsRead reports whether a request does not go through the log.
 func (k Kind) IsRead() bool { return k == KindRange || k == KindReadTxn }
@@ -174,7 +186,7 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 		if kind&deadlineFlag != 0 {
 			kind, deadline = kind-deadlineFlag, time.Duration(min(scanner.ReadVarint(), math.MaxUint32))*time.Millisecond
 		}
-		if kind == uint64(kindCaller) || kind > uint64(KindNoOp) || handle >= uint64(len(d.callers)) {
+		if !isKnownKind(kind) || handle >= uint64(len(d.callers)) {
 			return nil, errMalformed
 		}
 		if len(requests) == maxMessageRequests {

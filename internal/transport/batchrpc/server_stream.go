@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // Handler serves the requests of one ServerStream.
@@ -92,6 +93,9 @@ func (s *ServerStream) respondLocked(flushQueue *rpc.FlushQueue, requestID uint6
 	if s.unansweredCount--; requestID == s.timedReadID && s.timedReadTime != 0 {
 		s.meter.recordReadLatency(max(flushQueue.GetPollTime()-s.timedReadTime, 0))
 		s.timedReadTime = 0
+	}
+	if response.Form == FormError && s.Version < VersionCoordination && wire.HasStatusDetails(response.Body) {
+		response.Body = wire.AppendStatus(nil, wire.RemoveStatusDetails(response.GetError()))
 	}
 	s.backlogBytes += len(response.Body)
 	s.rate.byteCount += len(response.Body)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
 )
@@ -171,7 +172,9 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		}
 		return Route{StreamHandler: exchange.startHandler}, "", nil
 	}
-	s.carriesRenewals, s.isLogin = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, path == etcdserverpb.Auth_Authenticate_FullMethodName
+	s.carriesRenewals = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName ||
+		path == coordinationpb.Coordination_Renew_FullMethodName
+	s.isLogin = path == etcdserverpb.Auth_Authenticate_FullMethodName
 	s.carriesEvents = path == etcdserverpb.Watch_Watch_FullMethodName
 	if err := c.server.router.CheckCluster(s); err != nil {
 		return Route{}, "", err

@@ -1,0 +1,59 @@
+package batchrpc
+
+import (
+	"errors"
+	"iter"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	pb "quorate/api/coordinationpb"
+	"quorate/internal/state/fsm"
+)
+
+// Command describes a unary method whose request fsm.Machine.PrepareCoordination validates, and whose response apply builds.
+// Replicas and proxies serve every element of commands. They need VersionCoordination and fsm.Version5.
+type Command struct {
+	Method string
+	// AddsData subjects the command to the database quota, and lets an overloaded process refuse it first.
+	// Any other command frees a lock or resolves an unknown outcome.
+	AddsData bool
+	// IsFenced means that apply rejects a copy that arrives after its client has given up, so a proxy does not confirm it.
+	IsFenced bool
+}
+
+// commands is indexed by fsm.Kind, which is also a command's Kind. So that must be above KindNoOp and below KindLimit.
+var commands = [KindLimit]*Command{
+	fsm.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, IsFenced: true},
+	fsm.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, IsFenced: true},
+	fsm.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, IsFenced: true},
+	fsm.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
+	fsm.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
+	fsm.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
+}
+
+// ErrOldUpstream refuses a call of the Coordination service that would have to pass a process of release 0.4.
+var ErrOldUpstream = (&pb.Failure{Reason: pb.Failure_REASON_UPGRADE_NOT_FINALIZED}).NewError(
+	"quorate proxy: the upstream runs release 0.4: upgrade the replicas, run `quorate upgrade finalize`, " +
+		"and then upgrade the rack proxies")
+
+// GetCommand returns nil for the kinds up to KindNoOp, and for an unknown kind.
+func (k Kind) GetCommand() *Command { return commands[k] }
+
+// ListCommands iterates over all commands.
+func ListCommands() iter.Seq2[Kind, *Command] {
+	return func(yield func(Kind, *Command) bool) {
+		for kind, command := range commands {
+			if command != nil && !yield(Kind(kind), command) {
+				return
+			}
+		}
+	}
+}
+
+// explainUnsupportedCommand replaces the outcome of a KindNoOp that was sent instead of a Command, to an upstream
+// below VersionCoordination. Any other response is the outcome of an earlier copy, or says nothing about the write.
+func explainUnsupportedCommand(response *Response) {
+	if response.Form == FormError && errors.Is(response.GetError(), rpctypes.ErrGRPCRequestTooManyRequests) {
+		*response = NewErrorResponse(ErrOldUpstream)
+	}
+}
