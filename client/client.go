@@ -38,6 +38,9 @@ var (
 	ErrOutcomeUnknown = errors.New("the write may or may not have been applied")
 	// ErrClusterChanged means that another cluster, such as a restored one, has replaced the one that issued a lease, a token or a revision.
 	ErrClusterChanged = errors.New("the endpoints now belong to another cluster")
+	// ErrHistoryRolledBack means that the cluster has lost a revision which the client had seen, so tokens may repeat.
+	// Every lock, session and watch ends with it, and every call fails with it until a restored cluster takes over.
+	ErrHistoryRolledBack = errors.New("the cluster's history was rolled back")
 	// ErrUnsupportedServer means that an endpoint is etcd, or a release of Quorate that lacks the requested call.
 	ErrUnsupportedServer = errors.New("this client needs Quorate 0.5 or later")
 	// ErrNoLeader means that no candidate leads an election.

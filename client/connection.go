@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
@@ -29,7 +30,8 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	// maxRetryDelay is below any useful TTL.
-	maxRetryDelay = 500 * time.Millisecond
+	maxRetryDelay      = 500 * time.Millisecond
+	restoreDelayJitter = time.Second
 )
 
 // connection sends all requests on one link at a time. It holds the auth token itself,
@@ -127,10 +129,17 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 		if boundCluster != nil && l.cluster != boundCluster {
 			return ErrClusterChanged
 		}
+		if err := l.cluster.checkRollback(); err != nil {
+			// The search may find a cluster that was restored since.
+			l.isBroken.Store(true)
+			c.selector.requestSearch()
+			return err
+		}
 		err := c.sendAttempt(ctx, l, send)
+		restoreDelay := time.Duration(coordinationpb.GetFailure(err).GetRetryDelayMilliseconds()) * time.Millisecond
 		// A server can notice the deadline before ctx does.
 		isInterrupted := err != nil && (ctx.Err() != nil || status.Code(err) == codes.DeadlineExceeded)
-		if !isInterrupted && (l.isBroken.Load() || status.Code(err) == codes.Unavailable) {
+		if !isInterrupted && restoreDelay == 0 && (l.isBroken.Load() || status.Code(err) == codes.Unavailable) {
 			c.selector.requestSearch()
 		}
 		switch isUnknown := !isRepeatable && err != nil && outcome.Classify(err) != outcome.NotExecuted; {
@@ -150,7 +159,7 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 		select {
 		case <-ctx.Done():
 		case <-l.ctx.Done():
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(chooseRetryDelay(delay, restoreDelay)):
 		}
 	}
 	if lastErr != nil {
@@ -159,12 +168,20 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 	return context.Cause(ctx)
 }
 
+// chooseRetryDelay spreads the retries of all clients, which would otherwise arrive together after a restore delay.
+func chooseRetryDelay(backoff, restoreDelay time.Duration) time.Duration {
+	if restoreDelay > 0 {
+		return restoreDelay + rand.N(restoreDelayJitter)
+	}
+	return backoff/2 + rand.N(backoff/2)
+}
+
 // sendAttempt calls send with the auth token.
 func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) error {
 	if l.isBroken.Load() {
 		return newRefusalError(rpctypes.ErrorDesc(*c.selector.lastErr.Load()))
 	}
-	if err := l.requireQuorate(ctx); err != nil {
+	if err := l.requireIdentity(ctx); err != nil {
 		return err
 	}
 	if clusterID := l.cluster.id.Load(); clusterID != 0 {

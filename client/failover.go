@@ -88,7 +88,6 @@ func startSelector(ctx context.Context, addresses []string, buildCredentials fun
 }
 
 func (s *selector) publishLink(l *link, c *cluster) {
-	c.acceptID(l.clusterID)
 	l.cluster = c
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	s.lastErr.Store(new(errors.New("no endpoint has answered")))
@@ -169,10 +168,11 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 	previous, next := s.current.Load(), target.link
 	target.link = nil
 	nextCluster := previous.cluster
-	if !nextCluster.acceptID(next.clusterID) {
+	if id := next.identity.Load().Header.ClusterID; !nextCluster.acceptID(id) {
 		// The locks of the former cluster end before any request can reach the new one.
 		previous.cluster.cancel(ErrClusterChanged)
 		nextCluster = newCluster(ctx)
+		nextCluster.acceptID(id)
 	}
 	s.publishLink(next, nextCluster)
 	context.AfterFunc(next.ctx, func() { next.drainAndClose(ctx, max(silenceTimeout, s.getSearchDelay())) })
@@ -180,8 +180,8 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 }
 
 // findAnsweringSpare probes current and then one more spare whenever a probe fails or is late.
-// It returns the first spare that answers for the client's cluster, or nil. It returns one of another cluster only if the
-// client's own has not answered and the other has a majority of the spares, as after a restore at the same addresses.
+// It returns the first spare that answers for the client's cluster, or nil. It returns one of another cluster only if
+// that was restored from the client's own, which has not answered, and if it has a majority of the spares.
 func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) (best *spare, needsComparison bool) {
 	ctx, cancel := context.WithCancel(clientCtx)
 	var probes sync.WaitGroup
@@ -217,11 +217,15 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 			}
 		case reply.err != nil:
 			s.lastErr.Store(&reply.err)
-		case current.cluster.acceptID(reply.link.clusterID):
-			return reply.spare, !hasCurrentFailed
 		default:
-			s.lastErr.Store(new(current.cluster.newMismatchError(reply.link.address, reply.link.clusterID)))
-			if spareCounts[reply.link.clusterID]++; spareCounts[reply.link.clusterID] > len(s.spares)/2 {
+			isDescendant, err := current.cluster.checkServer(reply.link)
+			if err == nil {
+				return reply.spare, !hasCurrentFailed
+			}
+			s.lastErr.Store(&err)
+			id := reply.link.identity.Load().Header.ClusterID
+			spareCounts[id]++
+			if isDescendant && spareCounts[id] > len(s.spares)/2 {
 				best = reply.spare
 			}
 		}
@@ -271,13 +275,22 @@ func (s *selector) probeOrOpenLink(ctx context.Context, l *link, address string)
 			return nil, err
 		}
 	}
-	if err = l.sendProbe(ctx, probeTimeout); err == nil || outcome.IsOverload(err) {
+	if err = s.probeLink(ctx, l); err == nil || outcome.IsOverload(err) {
 		return l, err
 	}
 	if l.channel.Close(); l.isBroken.Load() && !isNew {
 		return s.probeOrOpenLink(ctx, nil, address)
 	}
 	return nil, err
+}
+
+func (s *selector) probeLink(ctx context.Context, l *link) error {
+	if l.identity.Load() != nil {
+		return l.sendProbe(ctx, probeTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return l.identifyServer(ctx, s.current.Load().cluster)
 }
 
 func (s *selector) closeSpares() {

@@ -35,9 +35,8 @@ const (
 type link struct {
 	address string
 	channel *grpc.ClientConn
-	// clusterID is what the server reported in its first answer, which sets isIdentified.
-	clusterID    uint64
-	isIdentified bool
+	// identity is nil until identifyServer has succeeded.
+	identity atomic.Pointer[serverIdentity]
 	// cluster and ctx are set before the link becomes the current one. ctx ends when the client leaves the link.
 	cluster *cluster
 	ctx     context.Context
@@ -89,7 +88,7 @@ func (l *link) Invoke(ctx context.Context, method string, request, response any,
 	var server peer.Peer
 	switch err := l.channel.Invoke(ctx, method, request, response, grpc.Peer(&server)); {
 	case err == nil:
-		return l.checkClusterID(response)
+		return l.checkHeader(response)
 	case server.Addr == nil:
 		return l.convertUnsentError(ctx, err)
 	case status.Code(err) == codes.Unimplemented:
@@ -116,18 +115,6 @@ func (l *link) convertUnsentError(ctx context.Context, err error) error {
 	return newRefusalError(status.Convert(err).Message())
 }
 
-// checkClusterID notices a proxy that has moved to another cluster.
-func (l *link) checkClusterID(response any) error {
-	message, hasHeader := response.(interface {
-		GetHeader() *etcdserverpb.ResponseHeader
-	})
-	if !hasHeader || l.cluster == nil || l.cluster.acceptID(message.GetHeader().GetClusterId()) {
-		return nil
-	}
-	l.isBroken.Store(true)
-	return l.cluster.newMismatchError(l.address, message.GetHeader().GetClusterId())
-}
-
 type linkStream struct {
 	grpc.ClientStream
 	link *link
@@ -137,24 +124,18 @@ func (s linkStream) RecvMsg(response any) error {
 	if err := s.ClientStream.RecvMsg(response); err != nil {
 		return err
 	}
-	return s.link.checkClusterID(response)
+	return s.link.checkHeader(response)
 }
 
-// sendProbe returns nil if the server answers a call that needs a read barrier. An auth error follows the barrier, so the
-// probe needs no token. AuthStatus also gives the cluster ID without one, but costs a proxy more than a read.
-func (l *link) sendProbe(ctx context.Context, timeout time.Duration) (err error) {
+// sendProbe returns nil if the server answers a call that needs a read barrier.
+// An auth error follows the barrier, so the probe needs no token.
+func (l *link) sendProbe(ctx context.Context, timeout time.Duration) error {
+	if l.isBroken.Load() {
+		return newRefusalError("the connection has ended")
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	switch {
-	case l.isBroken.Load():
-		err = newRefusalError("the connection has ended")
-	case l.isIdentified:
-		_, err = etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true})
-	default:
-		var response *etcdserverpb.AuthStatusResponse
-		response, err = etcdserverpb.NewAuthClient(l).AuthStatus(ctx, &etcdserverpb.AuthStatusRequest{})
-		l.clusterID, l.isIdentified = response.GetHeader().GetClusterId(), isDefinite(err)
-	}
+	_, err := etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true})
 	if isDefinite(err) {
 		return nil
 	}

@@ -44,6 +44,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} does not keep up with the leader."
+      - alert: QuorateHistoryRolledBack
+        expr: quorate_rollback_refusals_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A client of {{ $labels.instance }} has seen a revision that the cluster lacks, so tokens may repeat. `quorate status` gives the remedy."
       - alert: QuorateSlowMember
         expr: max by (job, member) (quorate_member_slow) == 1
         for: 5m

@@ -76,6 +76,8 @@ func newProxyCommand() *cobra.Command {
 	flags.BoolVar(&config.ReplacesProxy, "replace", false, "take over from the proxy that listens at --listen, if there is one, without failing a call")
 	flags.DurationVar(&config.LingerDuration, "linger", 0, "once replaced, wait for SIGTERM and then up to this long for open calls; for supervisors that restart a process that exits")
 	connection.addTransportFlags(flags, "")
+	flags.Var((*clusterIDFlag)(&config.ClusterID), "cluster-id",
+		"serve only this cluster, or one that was restored from it (default: the first that answers)")
 	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")
 	// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.
 	defaultCoreCount := 1

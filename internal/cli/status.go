@@ -27,6 +27,7 @@ const (
 type memberStatus struct {
 	memberJSON
 	api.VersionInfo
+	ClusterID    string `json:"cluster_id,omitempty"`
 	IsLeader     bool   `json:"leader"`
 	IsReachable  bool   `json:"reachable"`
 	Term         uint64 `json:"term"`
@@ -99,6 +100,7 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				}
 				row.IsReachable, row.IsLeader, row.Problems = true, response.Leader == member.ID, response.Errors
 				row.Term, row.AppliedIndex, row.Revision = response.RaftTerm, response.RaftAppliedIndex, response.Header.Revision
+				row.ClusterID = formatID(response.Header.ClusterId)
 				row.DataBytes, row.QuotaBytes = response.DbSizeInUse, response.DbSizeQuota
 				row.VersionInfo, err = requestVersion(ctx, admin.options, client, api.DescribeVersionMethod)
 				return err
@@ -140,7 +142,10 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
 			figures, cmp.Or(row.Release, "-"), formatZoneCell(row.Zone), cmp.Or(strings.Join(row.Problems, "; "), "ok"))
 	}
-	fmt.Fprint(table, describeClusterVersion(statuses))
+	if index := slices.IndexFunc(statuses, func(row memberStatus) bool { return row.IsReachable }); index >= 0 {
+		fmt.Fprintf(table, "cluster ID %s; ", statuses[index].ClusterID)
+	}
+	fmt.Fprint(table, cmp.Or(describeClusterVersion(statuses), "\n"))
 	return table.Flush()
 }
 
@@ -153,6 +158,7 @@ func evaluateStatuses(statuses []memberStatus) health.Verdict {
 			problems := slices.DeleteFunc(slices.Clone(row.Problems), func(problem string) bool { return strings.HasSuffix(problem, pb.AlarmType_NOSPACE.String()) })
 			members[index].Report = health.Report{
 				Problem: strings.Join(problems, "; "), DataBytes: row.DataBytes, QuotaBytes: row.QuotaBytes, Certificates: row.Certificates, Placement: row.Placement,
+				History: row.History,
 			}
 		}
 		if len(row.Problems) == 0 {

@@ -85,7 +85,7 @@ func followRange(command *cobra.Command, store *client.Client, query rangeQuery,
 		return nil
 	case errors.Is(err, rpctypes.ErrCompacted):
 		err = errors.New("later changes were compacted or were read too slowly")
-	case !errors.Is(err, client.ErrClusterChanged):
+	case !errors.Is(err, client.ErrClusterChanged) && !errors.Is(err, client.ErrHistoryRolledBack):
 		return err
 	}
 	return reportFailure(command, exitWatchCutOff, "watch cut off after revision %d: %v\n"+

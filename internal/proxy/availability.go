@@ -30,8 +30,9 @@ const noReplicaText = "quorate proxy: no replica is available"
 
 // upstreamState is what the routes have learned about the cluster.
 type upstreamState struct {
-	status atomic.Pointer[batchrpc.Status]
-	term   latestTerm
+	status  atomic.Pointer[batchrpc.Status]
+	term    latestTerm
+	history seenHistory
 	// outage is route.Router.Outage. probeTime is the start of the active upstream's pending probe, or 0.
 	outage, probeTime atomic.Int64
 	// clockOffset is route.Router.ClockOffset.
@@ -110,6 +111,8 @@ func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Rou
 
 func (p *Proxy) recordStatus(latest *batchrpc.Status) {
 	previous := p.status.Swap(latest)
+	p.history.selectCluster(latest.Header.ClusterID)
+	p.history.recordHeader(&latest.Header)
 	if !slices.Equal(latest.MemberAddresses, previous.MemberAddresses) {
 		p.resolutionRequests.NotifyWaiter()
 	}
@@ -165,10 +168,10 @@ func (p *Proxy) callControlLink(ctx context.Context, method *rpc.Method, request
 	return l.conn.CallAndWait(ctx, method, request)
 }
 
-// handleProbe answers a downstream proxy from this one's own probes, unless it asks for a barrier.
+// handleProbe answers a downstream proxy from this one's own probes, unless it asks for a barrier or has a claim.
 func (p *Proxy) handleProbe(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) {
 	switch own := *p.status.Load(); {
-	case call.GetMetadata(separateMetadataKey) != "":
+	case call.GetMetadata(separateMetadataKey) != "" || len(request) > 0:
 		p.acceptCall(flushQueue, call, forwardedProbeMethod, request)
 	case own.Tier == 0 || time.Duration(p.outage.Load()) > unhealthyTimeout:
 		call.Fail(flushQueue, p.getUnavailableError(false))

@@ -121,7 +121,7 @@ func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batch
 	if c.caller.RequiresBarrier {
 		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
 	}
-	c.proxy.term.recordHeader(&response.Header)
+	c.proxy.recordHeader(&response.Header)
 	parts := messagePool.Get().(*messageParts)
 	*parts = messageParts{response.AppendPrefix(parts[0][:0], c.key), response.Body, response.GetSuffix()}
 	client := c.client.(batchedClient)

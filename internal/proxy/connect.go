@@ -79,6 +79,10 @@ func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstr
 	if err != nil {
 		return nil, 0, err
 	}
+	if err := p.presentHistory(ctx, control); err != nil {
+		control.releaseReference()
+		return nil, 0, err
+	}
 	data, errs := make([]*link, 2*p.options.CoreCount), make([]error, 2*p.options.CoreCount)
 	// An upstream that cannot accept one data link gets no burst of handshakes.
 	if data[0], errs[0] = p.connectDataLink(ctx, target, 0, control); errs[0] == nil {

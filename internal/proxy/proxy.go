@@ -38,6 +38,8 @@ const (
 type Options struct {
 	// Endpoints lists replicas, of which one suffices to discover the others, or other proxies.
 	Endpoints []string
+	// ClusterID restricts the proxy to that cluster and those restored from it. The default is the first that answers.
+	ClusterID uint64
 	// SocketName and AddressName are those of wire.Registration. Serve sets them.
 	SocketName, AddressName [16]byte
 	// SocketPath is the absolute path or the abstract name of the Unix socket on which clients connect, or "". Serve sets it.

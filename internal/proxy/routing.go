@@ -39,7 +39,7 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 	r := &routing{proxy: p, executor: executor, linksByUpstream: map[*route.Upstream]*upstreamLinks{}}
 	r.router = route.New(now, r, route.Options{
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
-		Random: rand.New(rand.NewPCG(seed, 0)),
+		Random: rand.New(rand.NewPCG(seed, 0)), ClusterID: p.options.ClusterID,
 	})
 	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
 		go func() {

@@ -55,7 +55,7 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 	c.proxy.largeReads.recordResponse(c.caller.ClientID, source.totalBytes)
 	var encodedHeader []byte
 	s.header, encodedHeader = s.readHeader()
-	c.proxy.term.recordHeader(&s.header)
+	c.proxy.recordHeader(&s.header)
 	s.bodyBytes = source.totalBytes - len(encodedHeader)
 	timeout := baseTransferTimeout + time.Duration(source.totalBytes/minTransferBytesPerSecond)*time.Second
 	s.transferDeadline = clock.ReadMonotonic() + timeout

@@ -1,6 +1,6 @@
 package wire
 
-// ProbeMethod is a unary method with an empty request. A replica answers it after a
+// ProbeMethod is a unary method whose request is empty or a HistoryClaim. A replica answers it after a
 // read barrier, with a batchrpc.Status. Like /readyz, it needs no user.
 const ProbeMethod = "/quorate.v1.Proxy/Probe"
 

@@ -44,7 +44,7 @@ func TestBoundWriteDoesNotFollowProxyToOtherCluster(t *testing.T) {
 	formerID := testutil.RequireResult(f.store.Get(f.ctx, "key"))(t).Header.ClusterId
 	boundCtx := f.store.BindToCluster(f.ctx)
 	c.Replicas[0].Kill()
-	startOtherCluster(t, c.Replicas[0])
+	startOtherCluster(t, c.Replicas[0], formerID)
 	testutil.WaitUntil(t, "the proxy uses the other cluster", func() bool {
 		response, err := f.stock.Get(f.ctx, "key")
 		return err == nil && response.Header.ClusterId != formerID

@@ -63,9 +63,11 @@ func TestLibraryRepeatsOnlyRefusedWrites(t *testing.T) {
 	}
 }
 
-// startOtherCluster starts a cluster of one replica at the client address of a stopped replica.
-func startOtherCluster(t *testing.T, stopped *cluster.Replica) {
-	other := cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+// startOtherCluster starts an empty descendant of formerID, of one replica, at the client address of a stopped replica.
+func startOtherCluster(t *testing.T, stopped *cluster.Replica, formerID uint64) {
+	descendant := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	descendant.RestoreEmpty(formerID)
+	other := descendant.Replicas[0]
 	other.ClientAddress, other.Arguments = stopped.ClientAddress, append(other.Arguments, "--listen-client", stopped.ClientAddress)
 	other.Start()
 	other.WaitUntilReady()
@@ -80,8 +82,9 @@ func TestLibraryIgnoresOtherClusterAtOneEndpoint(t *testing.T) {
 	for index := range 12 {
 		locks = append(locks, newLibraryFixture(t, c.GetEndpoints()...).acquireLock(fmt.Sprint("job", index)))
 	}
+	formerID := c.GetID()
 	replaced.Kill()
-	startOtherCluster(t, replaced)
+	startOtherCluster(t, replaced, formerID)
 	store := openLibrary(t, client.Config{Endpoints: c.GetEndpoints()[1:]})
 
 	// Without a quorum, only the other cluster answers.
@@ -121,8 +124,9 @@ func TestLongLivedClientsDiscardFormerCluster(t *testing.T) {
 		holder.WaitForLog("started")
 
 		// The new cluster's revision is lower, so a resumed watch would wait in silence.
+		formerID := c.GetID()
 		replica.Kill()
-		startOtherCluster(t, replica)
+		startOtherCluster(t, replica, formerID)
 		testutil.RequireResult(replica.NewClient().Put(f.ctx, "config/new", "2"))(t)
 		f.waitForCause(lock.Context(), client.ErrClusterChanged)
 		_, err := lock.Commit(f.ctx)

@@ -145,9 +145,9 @@ func TestWaiterOnProxyFailsWhenClusterIsReplaced(t *testing.T) {
 	waiter := startWaiter(t, ctx, client, "job", grantLease(t, client))
 	// Meanwhile the call starts to follow the queue.
 	time.Sleep(500 * time.Millisecond)
+	formerID := c.GetID()
 	c.Replicas[0].Kill()
-	c.Replicas[0].WipeDisk()
-	c.Replicas[0].RemoveWitness()
+	c.RestoreEmpty(formerID)
 	c.StartAll()
 	// A slow restart fails the call with Unavailable instead.
 	if result := <-waiter; status.Code(result.err) != codes.Unknown && status.Code(result.err) != codes.Unavailable {

@@ -26,10 +26,11 @@ func TestWaitingWriteDoesNotFollowProxyToOtherCluster(t *testing.T) {
 	formerID := testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t).Header.ClusterId
 	former.Kill()
 	result := make(chan error)
-	go func() { result <- putKey("former", formerID) }()
-	waitForTransmission()
 	other := cluster.New(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--listen-client", former.ClientAddress}})
 	other.Replicas[0].ClientAddress = former.ClientAddress
+	other.RestoreEmpty(formerID)
+	go func() { result <- putKey("former", formerID) }()
+	waitForTransmission()
 	other.StartAll()
 	err := <-result
 	response := testutil.RequireResult(other.NewClient().Get(ctx, "former"))(t)

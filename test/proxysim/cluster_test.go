@@ -2,6 +2,7 @@ package proxysim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/kv"
@@ -74,8 +75,10 @@ func (c *cluster) loadImage(image kv.Image) *fsm.Machine {
 // restoreBackup replaces the cluster by another at the same addresses.
 func (c *cluster) restoreBackup(backup kv.Image) {
 	revision := c.state.GetStore().GetRevision() + 1_000_000
+	ancestorIDs := append(slices.Clone(c.state.GetOrigin().AncestorIDs), c.id)
 	c.id, c.log, c.state = c.world.allocateID(), nil, c.loadImage(backup)
 	c.state.PrepareNewCluster(revision, make([]byte, 32))
+	c.state.AddAncestors(ancestorIDs...)
 	c.logTime = c.state.GetLogTime()
 	for _, r := range c.replicas {
 		r.startReplica()

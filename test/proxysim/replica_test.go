@@ -85,6 +85,7 @@ func (r *replica) getHeader() wire.Header {
 
 func (r *replica) encodeStatus(load *batchrpc.LoadMeter) []byte {
 	status := batchrpc.Status{Header: r.getHeader(), Tier: batchrpc.ReplicaTier, Clock: r.world.now, Version: batchrpc.CurrentVersion, LeaderAddress: r.cluster.leader.address}
+	status.AncestorIDs = r.cluster.state.GetOrigin().AncestorIDs
 	status.Load, status.ReadLatency = load.MeasureLoad(r.world.now)
 	for _, member := range r.cluster.replicas {
 		status.MemberAddresses = append(status.MemberAddresses, member.address)

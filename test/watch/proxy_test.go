@@ -189,9 +189,9 @@ func TestReplacedClusterEndsWatchesExplicitly(t *testing.T) {
 	putKey(t, client, "a", "")
 	revision := putKey(t, client, "a", "")
 	stream := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte("a")})
+	formerID := c.GetID()
 	c.Replicas[0].Kill()
-	c.Replicas[0].WipeDisk()
-	c.Replicas[0].RemoveWitness()
+	c.RestoreEmpty(formerID)
 	c.StartAll()
 	// A slow restart ends the stream with Unavailable instead.
 	if response, err := stream.Recv(); status.Code(err) != codes.Unavailable && response.GetCompactRevision() != revision+1 {

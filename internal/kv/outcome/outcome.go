@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/api/coordinationpb"
 )
 
 // Outcome is what a caller knows about a write.
@@ -57,7 +59,7 @@ func Classify(err error) Outcome {
 	switch {
 	case err == nil || slices.ContainsFunc(appliedPrefixes, hasPrefix):
 		return Applied
-	case code == codes.Unavailable && hasPrefix(NotProposedText):
+	case code == codes.Unavailable && (hasPrefix(NotProposedText) || coordinationpb.GetFailure(err) != nil):
 		return NotExecuted
 	case slices.ContainsFunc(transportPrefixes, hasPrefix) || hasPrefix(revokedViewPrefix):
 		return Unknown

@@ -13,6 +13,7 @@ func TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster(t *testing.T) {
 	rack := &w.servers[0].status
 	// A status without a tier marks the other address as gone, as a refused connection does.
 	rack.Tier, rack.Header.ClusterID, w.servers[1].status = batchrpc.ReplicaTier+1, 2, batchrpc.Status{}
+	rack.AncestorIDs = []uint64{1}
 	if w.runFor(time.Minute); w.proxies[0].ClusterID != 1 {
 		t.Fatal("the host has followed a rack that was started with another cluster")
 	}
@@ -31,6 +32,7 @@ func TestFirstAnswerOfRestoredClusterEndsBackoff(t *testing.T) {
 	w.runFor(10 * time.Second)
 	for _, s := range w.servers {
 		s.status.Tier, s.status.Header.ClusterID = batchrpc.ReplicaTier, 2
+		s.status.AncestorIDs = []uint64{1}
 	}
 	const maxDelay = 4 * minRetryDelay
 	delays := map[*simulatedProxy]time.Duration{}

@@ -91,7 +91,7 @@ func (r *Router) selectEndpoint(isEligible func(*endpointState) bool) *endpointS
 }
 
 // isClusterReplaced tells a restore, which takes over the configured endpoints while the known cluster
-// is gone, from another cluster at a few of their addresses. Moving to that one would give locks two holders.
+// is gone, from a restored copy at a few of their addresses. Moving to that one would give locks two holders.
 func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	configuredCount, replacedCount := 0, 0
 	// A replica without a quorum, or a frozen one, cannot name its cluster, but it still accepts connections.

@@ -155,6 +155,8 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 	if err == nil {
 		err = r.checkStatus(u, status)
 		u.isGone = err != nil
+	} else if rollback, isRollback := errors.AsType[*RollbackError](err); isRollback {
+		r.recordRollback(u, rollback)
 	} else if failure, isFailure := errors.AsType[*net.OpError](err); isFailure && failure.Op == "dial" {
 		u.isGone = true
 	}
@@ -187,19 +189,8 @@ func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
 		return fmt.Errorf("upstream is behind %d proxies; check --endpoints for a cycle", status.Tier-batchrpc.ReplicaTier)
 	case u.IsDiscovered && status.Tier != batchrpc.ReplicaTier:
 		return errNotAMember
-	case u.clusterID == r.ClusterID:
-		return nil
-	case r.ClusterID != 0 && !r.isClusterReplaced(status):
-		r.recordForeignCluster(u.endpointState)
-		return fmt.Errorf("the upstream belongs to cluster %x, expected %x", u.clusterID, r.ClusterID)
 	}
-	for _, former := range slices.Clone(r.upstreams) {
-		if former != u && former.Status != nil {
-			r.removeUpstream(former, true)
-		}
-	}
-	r.FormerClusterID, r.ClusterID = r.ClusterID, u.clusterID
-	return nil
+	return r.checkCluster(u, status)
 }
 
 // isReplacedIn reports whether u last described itself as the leader, and status names another one of a later term.

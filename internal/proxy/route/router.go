@@ -36,6 +36,8 @@ type Network interface {
 
 // Options configures a Router.
 type Options struct {
+	// ClusterID is the initial Router.ClusterID.
+	ClusterID uint64
 	// Zone is preferred for reads, unless it is empty.
 	Zone string
 	// RebalanceInterval is the mean time between comparisons of the active upstream's load with that of another.
@@ -68,7 +70,7 @@ type Routes struct {
 // Router is not safe for concurrent use. Step must follow each other input.
 type Router struct {
 	Routes
-	// ClusterID is 0 until the first successful probe. Every upstream in Routes belongs to that cluster.
+	// ClusterID is that of the options until a probe succeeds. Every upstream in Routes belongs to that cluster.
 	ClusterID uint64
 	// FormerClusterID is the previous value of ClusterID.
 	FormerClusterID uint64
@@ -84,6 +86,8 @@ type Router struct {
 	endpoints []*endpointState
 	upstreams []*Upstream
 	traffic   Traffic
+	// rollback is set once the cluster ClusterID has lost a revision.
+	rollback *RollbackError
 	// now is the time of the latest input.
 	now, stepTime, connectTime time.Duration
 	// Until settlingEndTime, which follows an overdue probe, no working connection is closed
@@ -95,7 +99,10 @@ type Router struct {
 
 // New returns a Router without endpoints.
 func New(now time.Duration, network Network, options Options) *Router {
-	return &Router{options: options, network: network, now: now, stepTime: now, rebalancer: rebalancer{rateTime: now}}
+	return &Router{
+		ClusterID: options.ClusterID, options: options, network: network,
+		now: now, stepTime: now, rebalancer: rebalancer{rateTime: now},
+	}
 }
 
 // addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.

@@ -321,6 +321,7 @@ func TestClusterChangesOnlyWithMostEndpointsAndWithoutTheFormer(t *testing.T) {
 	}
 	for _, s := range w.servers[:3] {
 		s.status.Header.ClusterID = 2
+		s.status.AncestorIDs = []uint64{1}
 	}
 	requireCluster("while the first cluster answers", 1)
 	for _, s := range w.servers[2:] {

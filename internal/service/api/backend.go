@@ -69,6 +69,7 @@ type Backend struct {
 
 	clusterID, memberID uint64
 	tokens              auth.TokenVerifier
+	rollback            rollbackAlarm
 
 	queries sync.Pool
 	// observeBatched is the argument of ObserveBatchedRequests.

@@ -29,7 +29,7 @@ func registerProxyService(router *rpc.Router, backend *Backend) {
 	}))
 	router.HandleUnary(batchrpc.FetchMethod, s.handleFetch)
 	router.HandleUnary(batchrpc.IssueTokenMethod, backend.buildBarrierHandler(s.issueToken))
-	router.HandleUnary(wire.ProbeMethod, backend.buildBarrierHandler(s.encodeStatus))
+	router.HandleUnary(wire.ProbeMethod, s.handleProbe)
 }
 
 // BatchObserver is told of each answered request of a batch, on its poller.
@@ -63,6 +63,7 @@ func (b *Backend) buildBarrierHandler(respond func(rpc.CallInfo) ([]byte, error)
 func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 	b := s.backend
 	response := batchrpc.Status{Header: b.getHeader(0), LogTime: b.machine.GetLogTime(), Tier: batchrpc.ReplicaTier}
+	response.AncestorIDs = b.machine.GetOrigin().AncestorIDs
 	response.Zone, response.Clock = b.replica.GetZone(), clock.ReadMonotonic()
 	response.Load, response.ReadLatency = s.load.MeasureLoad(response.Clock)
 	if state := b.machine.GetAuthState(); state.IsEnabled {

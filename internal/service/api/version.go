@@ -33,6 +33,7 @@ type VersionInfo struct {
 
 	Certificates []health.Certificate `json:"certificates,omitempty"`
 	health.Placement
+	health.History
 }
 
 // GetPlacement returns the replica's zone and its delay to the others.
@@ -55,7 +56,10 @@ func RegisterVersion(router *rpc.Router, backend *Backend, promises PromiseColle
 			return VersionInfo{}, err
 		}
 		promisedVersion := fsm.Version(promises.GetPromisedVersion())
-		return VersionInfo{version.GetRelease(), backend.machine.GetVersion(), fsm.NewestVersion, promisedVersion, listCertificates(), backend.GetPlacement()}, nil
+		return VersionInfo{
+			Release: version.GetRelease(), ClusterVersion: backend.machine.GetVersion(), SupportedVersion: fsm.NewestVersion,
+			PromisedVersion: promisedVersion, Certificates: listCertificates(), Placement: backend.GetPlacement(), History: backend.GetHistory(),
+		}, nil
 	}
 	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ struct{}) (VersionInfo, error) {
 		return describeVersion(backend.authorizeDiagnosticCall(ctx))

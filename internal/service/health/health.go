@@ -51,6 +51,7 @@ func DescribeCertificate(flag string, notBefore, notAfter, now time.Time) Certif
 // Report is what a replica says about itself.
 type Report struct {
 	Placement
+	History
 	// Problem is the reason why the replica serves no consistent request, or "".
 	Problem      string        `json:"problem"`
 	DataBytes    int64         `json:"dataBytes"`
@@ -122,7 +123,7 @@ func EvaluateMembers(members []Member) Verdict {
 	quorumSize := voterCount/2 + 1
 	verdict.FailureTolerance, verdict.Problems = max(servingCount-quorumSize, 0), mergeFindings(findings)
 	zoneWarnings := listCriticalZones(members, servingCount, quorumSize)
-	verdict.Warnings, verdict.CriticalZoneCount = append(listSlowMembers(members), zoneWarnings...), len(zoneWarnings)
+	verdict.Warnings, verdict.CriticalZoneCount = slices.Concat(listRestoreDelay(members), listSlowMembers(members), zoneWarnings), len(zoneWarnings)
 	switch {
 	case reachableCount < quorumSize:
 		verdict.State, verdict.Summary = Unavailable, fmt.Sprintf("only %d of %d voters are reachable; a majority needs %d more", reachableCount, voterCount, quorumSize-reachableCount)
@@ -159,7 +160,8 @@ func describeTolerance(failureCount int) string {
 type findingKind int
 
 const (
-	findingUnreachable findingKind = iota
+	findingRolledBack findingKind = iota
+	findingUnreachable
 	findingNotServing
 	findingOverQuota
 	findingExpired
@@ -197,6 +199,9 @@ func inspectMember(member Member) (findings []finding) {
 		addFinding(findingNotServing, member.Problem, "start and connect every member; if the replica still waits, see Recover in docs/operations.md")
 	case member.ConnectionError != "":
 		addFinding(findingRefusesConnections, "a new peer connection fails: "+member.ConnectionError, "check the peer certificates and addresses before any replica restarts")
+	}
+	if member.MissingRevision != 0 {
+		addFinding(findingRolledBack, "a client has seen a revision that the cluster lacked, so its data was rolled back", RollbackAction)
 	}
 	if ratio := member.getQuotaRatio(); ratio > 1 {
 		addFinding(findingOverQuota, "over the quota", quotaAction)

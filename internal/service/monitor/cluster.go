@@ -68,7 +68,7 @@ func (m *monitor) encodeReport() json.RawMessage {
 	encoded, _ := json.Marshal(memberReport{ // Without a report, the member is judged by its connection.
 		Health: health.Report{
 			Problem: m.Backend.DescribeProblem(), DataBytes: m.Replica.GetMachine().GetDataBytes(), QuotaBytes: m.QuotaBytes, Certificates: m.ListCertificates(),
-			Placement: m.Backend.GetPlacement(),
+			Placement: m.Backend.GetPlacement(), History: m.Backend.GetHistory(),
 		},
 		AppliedIndex: m.Replica.GetStatus().AppliedIndex, UptimeSeconds: clock.ReadMonotonic().Seconds(), OperationCounts: counts,
 	})

@@ -119,6 +119,11 @@ func (m *monitor) collectHealth(w metricWriter) {
 	for _, state := range []health.State{health.Healthy, health.Degraded, health.Unavailable} {
 		w.writeFlag("cluster_health", "The verdict on the cluster, as seen from this replica.", verdict.State == state, prometheus.Labels{"state": string(state)})
 	}
+	history := m.Backend.GetHistory()
+	w.writeGauge("restore_delay_seconds", "Time for which a restored cluster still refuses new locks and leased keys.",
+		history.RestoreDelaySeconds, nil)
+	w.writeCounter("rollback_refusals_total", "Probes of clients and proxies that had seen a revision which the cluster lacks.",
+		history.RollbackRefusalCount, nil)
 	w.writeGauge("cluster_failure_tolerance", "Further voters that may fail or reboot.", float64(verdict.FailureTolerance), nil)
 	for _, certificate := range m.ListCertificates() {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which a TLS file expires.", float64(certificate.NotAfter.Unix()), prometheus.Labels{"flag": certificate.Flag})

@@ -37,6 +37,8 @@ type Status struct {
 	Clock time.Duration
 	// FormerClusterID is the cluster that a proxy has left for its current one, or 0.
 	FormerClusterID uint64
+	// AncestorIDs lists the clusters from which that of Header was restored.
+	AncestorIDs []uint64
 }
 
 const (
@@ -52,6 +54,7 @@ const (
 	statusProxyIDField
 	statusClockField
 	statusFormerClusterField
+	_ // wire.ProbeAncestorField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -71,6 +74,9 @@ func (s *Status) Encode() []byte {
 	}
 	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
 	message = wire.AppendInt(message, statusFormerClusterField, int64(s.FormerClusterID))
+	for _, id := range s.AncestorIDs {
+		message = wire.AppendInt(message, wire.ProbeAncestorField, int64(id))
+	}
 	return wire.AppendInt(wire.AppendBytes(message, statusZoneField, []byte(s.Zone)), statusProxyIDField, s.ProxyID)
 }
 
@@ -104,6 +110,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.Clock = time.Duration(reader.Varint)
 		case statusFormerClusterField<<3 | wire.VarintType:
 			s.FormerClusterID = reader.Varint
+		case wire.ProbeAncestorField<<3 | wire.VarintType:
+			s.AncestorIDs = append(s.AncestorIDs, reader.Varint)
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:

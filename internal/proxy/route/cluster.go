@@ -1,0 +1,58 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+
+	"quorate/internal/transport/batchrpc"
+)
+
+// RollbackError is the result of a connection to a cluster that lacks a revision which the proxy has seen.
+type RollbackError struct {
+	ClusterID uint64
+	Refusal   error
+}
+
+func (e *RollbackError) Error() string {
+	return fmt.Sprintf("%v; this proxy serves nothing until that restore, or its own restart", e.Refusal)
+}
+
+// recordRollback leaves the cluster for good, because its new changes soon pass the missing revision.
+func (r *Router) recordRollback(refused *Upstream, rollback *RollbackError) {
+	refused.isGone = true
+	if rollback.ClusterID == r.ClusterID {
+		r.rollback = rollback
+		r.removeOtherUpstreams(refused)
+	}
+}
+
+// checkCluster returns why u cannot be used, or else makes its cluster that of the proxy.
+func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
+	switch {
+	case u.clusterID == r.ClusterID && r.rollback != nil:
+		return r.rollback
+	case u.clusterID == r.ClusterID:
+		return nil
+	case r.ClusterID == 0:
+	case !slices.Contains(status.AncestorIDs, r.ClusterID):
+		return fmt.Errorf("the upstream belongs to cluster %x, expected %x or one that was restored from it; "+
+			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
+	case !r.isClusterReplaced(status):
+		r.recordForeignCluster(u.endpointState)
+		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run", u.clusterID, r.ClusterID)
+	}
+	r.removeOtherUpstreams(u)
+	r.FormerClusterID = r.ClusterID
+	r.ClusterID = u.clusterID
+	r.rollback = nil
+	return nil
+}
+
+// removeOtherUpstreams keeps those that are still being connected, which checkCluster will see.
+func (r *Router) removeOtherUpstreams(kept *Upstream) {
+	for _, u := range slices.Clone(r.upstreams) {
+		if u != kept && u.Status != nil {
+			r.removeUpstream(u, true)
+		}
+	}
+}
