@@ -267,6 +267,8 @@ func newImportCommand() *cobra.Command {
 	options, connection := addRestoreFlags(command), addConnectionFlags(command)
 	isPointInTime := command.Flags().Bool("point-in-time", false,
 		"accept a copy that lacks the changes that the source makes during the import; locks then end, as in a restore")
+	var ambiguousChoice fsm.AmbiguousChoice
+	addAmbiguousFlag(command, &ambiguousChoice)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.keepsLocks = !*isPointInTime
 		if options.keepsLocks && command.Flags().Changed(restoreDelayFlag) {
@@ -277,6 +279,7 @@ func newImportCommand() *cobra.Command {
 				importer := backup.Importer{
 					Client: client, RequestTimeout: connection.timeout, ScratchDirectory: options.target.DataDirectory,
 					IsPointInTime: *isPointInTime, ReportProgress: newProgressPrinter(command, "copying", formatBytes),
+					AmbiguousContenders: ambiguousChoice,
 				}
 				machine, err = importer.ImportState(command.Context())
 				return err

@@ -41,6 +41,13 @@ func (f *clusterIDFlag) Set(text string) error {
 	return nil
 }
 
+// addAmbiguousFlag adds a flag without a default, because either choice can be wrong.
+func addAmbiguousFlag(command *cobra.Command, choice *fsm.AmbiguousChoice) {
+	choices := []string{string(fsm.AmbiguousAsLocks), string(fsm.AmbiguousAsData)}
+	command.Flags().Var(choiceFlag{value: (*string)(choice), choices: choices}, "ambiguous-contenders",
+		"how to treat keys that may be lock holders on another lease; needed only if the command lists any")
+}
+
 // addSuccessionFlags adds the flags that relate a new cluster to the former one.
 func (o *restoreOptions) addSuccessionFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&o.restoreDelay, restoreDelayFlag, 0,

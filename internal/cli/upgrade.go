@@ -24,12 +24,16 @@ func newUpgradeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	options := addConnectionFlags(finalize)
+	var request api.VersionRequest
+	addAmbiguousFlag(finalize, &request.AmbiguousContenders)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
 			if err := checkMemberReleases(command.Context(), &memberAdmin{options: options, client: client}); err != nil {
 				return err
 			}
-			info, err := requestVersion(command.Context(), options, client, api.FinalizeUpgradeMethod)
+			ctx, cancel := options.newRequestContext(command.Context())
+			defer cancel()
+			info, err := api.FinalizeUpgradeMethod.SendRequest(ctx, client.ActiveConnection(), request)
 			switch {
 			case err != nil:
 				return err
@@ -69,7 +73,7 @@ func checkMemberReleases(ctx context.Context, admin *memberAdmin) error {
 func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method api.VersionMethod) (api.VersionInfo, error) {
 	ctx, cancel := options.newRequestContext(ctx)
 	defer cancel()
-	info, err := method.SendRequest(ctx, client.ActiveConnection(), struct{}{})
+	info, err := method.SendRequest(ctx, client.ActiveConnection(), api.VersionRequest{})
 	if status.Code(err) == codes.Unimplemented {
 		return api.VersionInfo{Release: "0.1.x", ClusterVersion: fsm.Version1, SupportedVersion: fsm.Version1}, nil
 	}

@@ -11,10 +11,16 @@ import (
 	"quorate/internal/service/health"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // VersionMethod is a method of the version service.
-type VersionMethod = rpc.JSONMethod[struct{}, VersionInfo]
+type VersionMethod = rpc.JSONMethod[VersionRequest, VersionInfo]
+
+// VersionRequest has the options of FinalizeUpgradeMethod.
+type VersionRequest struct {
+	AmbiguousContenders fsm.AmbiguousChoice `json:"ambiguous_contenders,omitempty"`
+}
 
 const (
 	// DescribeVersionMethod needs no quorum.
@@ -61,25 +67,35 @@ func RegisterVersion(router *rpc.Router, backend *Backend, promises PromiseColle
 			PromisedVersion: promisedVersion, Certificates: listCertificates(), Placement: backend.GetPlacement(), History: backend.GetHistory(),
 		}, nil
 	}
-	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ struct{}) (VersionInfo, error) {
+	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ VersionRequest) (VersionInfo, error) {
 		return describeVersion(backend.authorizeDiagnosticCall(ctx))
 	})
-	FinalizeUpgradeMethod.RegisterHandler(router, func(ctx context.Context, _ struct{}) (VersionInfo, error) {
-		return describeVersion(backend.finalizeUpgrade(ctx, promises))
+	FinalizeUpgradeMethod.RegisterHandler(router, func(ctx context.Context, request VersionRequest) (VersionInfo, error) {
+		return describeVersion(backend.finalizeUpgrade(ctx, promises, request))
 	})
 }
 
 // finalizeUpgrade may overlap a membership change: a new member adopts the promise before it receives any entry.
-func (b *Backend) finalizeUpgrade(ctx context.Context, promises PromiseCollector) (err error) {
+func (b *Backend) finalizeUpgrade(ctx context.Context, promises PromiseCollector, request VersionRequest) (err error) {
 	logOutcome := b.beginAudit(ctx, "upgrade.finalize")
 	defer func() { logOutcome(err) }()
 	if _, err := b.confirmRoot(ctx); err != nil || b.machine.GetVersion() == fsm.NewestVersion {
 		return err
 	}
+	// A promise prevents a rollback, so every refusal precedes it.
+	contenders, err := request.AmbiguousContenders.SelectContenders(b.machine.ListAmbiguousContenders())
+	if err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	command := fsm.BuildFinalizeCommand(contenders)
+	if len(command) > wire.MaxRequestBytes {
+		return status.Errorf(codes.FailedPrecondition, "the %d ambiguous keys exceed %d bytes: delete some, or declare them data",
+			len(contenders), wire.MaxRequestBytes)
+	}
 	if err := promises.CollectPromises(ctx, b.replica.GetStatus().Membership, uint32(fsm.NewestVersion)); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	_, err = b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))
+	_, err = b.replica.ProposeAndWait(ctx, command)
 	return convertError(err)
 }
 

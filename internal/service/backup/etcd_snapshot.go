@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -26,7 +27,7 @@ import (
 const revisionKeyBytes = 17
 
 // readEtcdSnapshot closes file, which holds a bbolt database.
-func readEtcdSnapshot(file *os.File) (*fsm.Machine, error) {
+func readEtcdSnapshot(file *os.File, choice fsm.AmbiguousChoice) (*fsm.Machine, error) {
 	openFile := func(string, int, os.FileMode) (*os.File, error) { return file, nil }
 	database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{ReadOnly: true, OpenFile: openFile})
 	if err != nil {
@@ -36,7 +37,7 @@ func readEtcdSnapshot(file *os.File) (*fsm.Machine, error) {
 	machine := fsm.New()
 	return machine, database.View(func(transaction *bbolt.Tx) error {
 		// Auth is last, because the leases are granted without credentials.
-		err := errors.Join(importKeys(transaction, machine.GetStore()), importLeases(transaction, machine), importAuth(transaction, machine))
+		err := errors.Join(importKeys(transaction, machine.GetStore(), choice), importLeases(transaction, machine), importAuth(transaction, machine))
 		if err == nil {
 			machine.AttachImportedKeys()
 		}
@@ -79,10 +80,12 @@ func decodeRevision(encoded []byte) int64 {
 	return int64(binary.BigEndian.Uint64(encoded))
 }
 
-func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
+func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousChoice) error {
 	// A compaction can remove the deletion that has the newest revision.
 	revision := decodeRevision(readValue(transaction, "meta", "scheduledCompactRev"))
 	isVisited := map[string]bool{}
+	// undecided holds the create revision of each leased key that may be a contender, until its creation is visited.
+	undecided := map[string]int64{}
 	err := visitMessages(transaction, "key", &mvccpb.KeyValue{}, func(revisionKey []byte, stored *mvccpb.KeyValue) error {
 		revision = max(revision, decodeRevision(revisionKey))
 		// `etcdutl snapshot restore --bump-revision` marks its revision with a record that has no key.
@@ -91,17 +94,43 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
 			if stored.Lease != 0 && readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(stored.Lease)))) == nil {
 				return fmt.Errorf("%q has the lease %x, which etcd has lost: delete that key or write it again, and repeat the import", stored.Key, stored.Lease)
 			}
-			store.Import(mvcc.KeyValue{
+			latest := mvcc.KeyValue{
 				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
-			})
+			}
+			store.Import(latest)
+			if latest.Lease != 0 && fsm.HasContenderName(&latest) {
+				undecided[string(latest.Key)] = latest.CreateRevision
+			}
 		} else if prefix := kv.GetQueuePrefix(stored.Key); len(prefix) > 0 && kv.IsContenderKey(prefix, stored.Key, stored.Lease) {
 			retainContender(store, stored)
+		}
+		if stored.Version == 1 && undecided[string(stored.Key)] == stored.CreateRevision {
+			delete(undecided, string(stored.Key))
 		}
 		isVisited[string(stored.Key)] = true
 		return nil
 	})
+	if err == nil {
+		err = resolveAmbiguousKeys(store, slices.Sorted(maps.Keys(undecided)), choice)
+	}
 	store.AdvanceRevision(revision)
+	return err
+}
+
+// resolveAmbiguousKeys applies choice to those keys, whose creation is compacted, that no later version shows to be contenders.
+func resolveAmbiguousKeys(store *mvcc.Store, keys []string, choice fsm.AmbiguousChoice) error {
+	var ambiguous []kv.KeyValue
+	for _, key := range keys {
+		if latest, _ := store.Begin().Get([]byte(key)); fsm.HasContenderName(&latest) {
+			ambiguous = append(ambiguous, latest)
+		}
+	}
+	contenders, err := choice.SelectContenders(ambiguous)
+	for _, contender := range contenders {
+		contender.ContenderStatus = kv.ContenderRetained
+		store.Import(contender)
+	}
 	return err
 }
 

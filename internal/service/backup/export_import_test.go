@@ -38,7 +38,7 @@ func exportAndImport(t *testing.T, source *fsm.Machine) *fsm.Machine {
 	source.ReplaceAuthState(auth.BuildState(auth.Settings{}, map[string]*auth.User{"user": {Name: "user"}}, map[string]*auth.Role{"role": {Name: "role"}}))
 	path, revision := filepath.Join(t.TempDir(), "etcd.db"), source.GetStore().GetRevision()
 	testutil.RequireResult(ExportState(t.Context(), source, revision+1, true, path))(t)
-	imported, loaded := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t)))(t), fsm.New()
+	imported, loaded := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), fsm.AmbiguousAsData))(t), fsm.New()
 	imported.RaiseVersion(fsm.NewestVersion)
 	imported.PrepareNewCluster(revision+2, make([]byte, 32))
 	testutil.RequireNoError(t, loaded.Restore(imported.Capture().BuildImage()))

@@ -22,6 +22,8 @@ type Importer struct {
 	ScratchDirectory string
 	// IsPointInTime accepts a copy that lacks the changes that the source made during the import.
 	IsPointInTime bool
+	// AmbiguousContenders has no effect with IsPointInTime, which ends all locks.
+	AmbiguousContenders fsm.AmbiguousChoice
 	// ReportProgress receives byte counts.
 	ReportProgress ProgressFunc
 }
@@ -42,7 +44,7 @@ func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
 	}
 	machine, err := i.loadSnapshot(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("copy etcd's snapshot, which needs the root role: %w", err)
+		return nil, err
 	}
 	machine.RaiseVersion(fsm.NewestVersion)
 	authState := machine.GetAuthState()
@@ -108,7 +110,10 @@ func (i Importer) loadSnapshot(ctx context.Context) (*fsm.Machine, error) {
 	removeErr := os.Remove(file.Name())
 	_, err = DownloadBackup(ctx, pb.NewMaintenanceClient(i.Client.ActiveConnection()), file, i.ReportProgress)
 	if err := errors.Join(removeErr, err); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("copy etcd's snapshot, which needs the root role: %w", err)
 	}
-	return readEtcdSnapshot(file)
+	if i.IsPointInTime {
+		return readEtcdSnapshot(file, fsm.AmbiguousAsData)
+	}
+	return readEtcdSnapshot(file, i.AmbiguousContenders)
 }

@@ -4,17 +4,19 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 
+	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 )
 
-// isImportedAsContender imports the key lock/a, which has had leaseIDs in turn since its creation at createRevision. The history starts at revision 10.
-func isImportedAsContender(t *testing.T, createRevision int64, leaseIDs ...int64) bool {
+// importKeyHistory imports the key lock/a, which has had leaseIDs in turn since its creation at createRevision. The history starts at revision 10.
+func importKeyHistory(t *testing.T, choice fsm.AmbiguousChoice, createRevision int64, leaseIDs ...int64) (isContender bool, err error) {
 	t.Helper()
 	key, path := []byte("lock/a"), filepath.Join(t.TempDir(), "etcd.db")
 	database := testutil.RequireResult(bbolt.Open(path, 0o600, nil))(t)
@@ -37,7 +39,10 @@ func isImportedAsContender(t *testing.T, createRevision int64, leaseIDs ...int64
 		return writer.err
 	}))
 	testutil.RequireNoError(t, database.Close())
-	machine := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t)))(t)
+	machine, err := readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), choice)
+	if err != nil {
+		return false, err
+	}
 	machine.PrepareNewCluster(100, make([]byte, 32))
 	transaction := machine.GetStore().Begin()
 	defer transaction.Commit()
@@ -45,12 +50,12 @@ func isImportedAsContender(t *testing.T, createRevision int64, leaseIDs ...int64
 	if lastIndex := len(leaseIDs) - 1; imported.Lease != leaseIDs[lastIndex] || imported.ModRevision != int64(lastIndex+10) || imported.Value[0] != byte(lastIndex) {
 		t.Errorf("%s had the leases %x in etcd, and was imported as %+v, expected its last version", key, leaseIDs, imported)
 	}
-	return imported.IsContender([]byte("lock/"))
+	return imported.IsContender([]byte("lock/")), nil
 }
 
 func TestImportKeepsContender(t *testing.T) {
 	t.Parallel()
-	if !isImportedAsContender(t, 10, 0xa, 0xa) {
+	if !testutil.RequireResult(importKeyHistory(t, "", 10, 0xa, 0xa))(t) {
 		t.Error("a key with the lease of its name is no contender")
 	}
 }
@@ -67,11 +72,23 @@ func TestImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
 		{10, []int64{0xa, 0xa, 0}, true},
 		{5, []int64{0xa, 0xb, 0xc}, true},
 		{10, []int64{0xb, 0xb}, false},
-		{5, []int64{0xb, 0xc}, false},
+		{5, []int64{0xb, 0}, false},
 		{11, []int64{0xa, 0xb, 0xb}, false},
 	} {
-		if isImportedAsContender(t, test.createRevision, test.leaseIDs...) != test.isContender {
+		if testutil.RequireResult(importKeyHistory(t, "", test.createRevision, test.leaseIDs...))(t) != test.isContender {
 			t.Errorf("%+v: the imported key has the opposite status", test)
+		}
+	}
+}
+
+func TestImportNeedsChoiceForKeyWhoseCreationIsCompacted(t *testing.T) {
+	t.Parallel()
+	if _, err := importKeyHistory(t, "", 5, 0xb, 0xc); err == nil || !strings.Contains(err.Error(), `"lock/a" with lease c`) {
+		t.Errorf("the import without a choice returned %v, expected a list with lock/a", err)
+	}
+	for choice, expected := range map[fsm.AmbiguousChoice]bool{fsm.AmbiguousAsLocks: true, fsm.AmbiguousAsData: false} {
+		if actual := testutil.RequireResult(importKeyHistory(t, choice, 5, 0xb, 0xc))(t); actual != expected {
+			t.Errorf("with the choice %q, isContender is %t, expected %t", choice, actual, expected)
 		}
 	}
 }

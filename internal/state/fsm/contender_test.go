@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
@@ -234,14 +235,48 @@ func TestMemberRemovalDeletesOnlyItsUnsharedWaiters(t *testing.T) {
 }
 
 // Without its earlier versions, such a key equals leased data. A key without a lease would block its lock for ever.
-func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestContenderThatMovedBeforeFinalizeNeedsChoice(t *testing.T) {
 	m := newVersion3Machine(t)
 	m.putWithLeases("n/1", 1, 2)
+	m.putWithLeases("n/2", 2, 1)
+	m.putWithLeases("n/10", 0, 0)
+	m.putWithLeases("n/name", 1, 2)
 	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
 	m.putWithLeases("n/3", 3, 0)
+	m.putWithLeases("n/4", 4, 1)
+	m.putWithLeases("n/5", 1, 2)
+	requireAmbiguousKeys := func() {
+		t.Helper()
+		var keys []string
+		for _, stored := range m.ListAmbiguousContenders() {
+			keys = append(keys, string(stored.Key))
+		}
+		if expected := []string{"n/1", "n/2", "n/3"}; !slices.Equal(keys, expected) {
+			t.Fatalf("at cluster version %d the ambiguous keys are %q, expected %q", m.GetVersion(), keys, expected)
+		}
+	}
+	requireAmbiguousKeys()
 	m.Apply(BuildVersionCommand(Version4), nil)
-	m.requireContenders("n/1", "n/3")
+	m.putWithLeases("n/6", 1, 2)
+	requireAmbiguousKeys()
+
+	ambiguous := m.ListAmbiguousContenders()
+	if _, err := AmbiguousChoice("").SelectContenders(ambiguous); err == nil {
+		t.Error("SelectContenders succeeded without a choice")
+	}
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("n/2")})
+	m.putWithLeases("n/2", 1, 1)
+	for choice, expected := range map[AmbiguousChoice][]string{AmbiguousAsLocks: {"n/1", "n/3", "n/4"}, AmbiguousAsData: {"n/4"}} {
+		replica := m.restoreCopy()
+		replica.Apply(BuildFinalizeCommand(testutil.RequireResult(choice.SelectContenders(ambiguous))(t)), nil)
+		replica.requireContenders(expected...)
+		replica.restoreCopy().requireContenders(expected...)
+		replica.applyRequest(&pb.DeleteRangeRequest{Key: []byte("n/4")})
+		isGranted := replica.acquireLock("n", 5).State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED
+		if isGranted != (choice == AmbiguousAsData) {
+			t.Errorf("with the choice %q, isGranted is %t for a new contender", choice, isGranted)
+		}
+	}
 }
 
 func TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {

@@ -54,14 +54,25 @@ func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 	if keyValue.Lease == 0 || !keyValue.MayBeMovedContender() {
 		return false
 	}
+	oldest := m.findOldestVersion(keyValue)
+	return coord.IsContender(&oldest)
+}
+
+// findOldestVersion returns the oldest retained version of keyValue, without its value, or else the zero value.
+func (m *Machine) findOldestVersion(keyValue *kv.KeyValue) kv.KeyValue {
 	// Only a reader can be overtaken by a compaction.
 	view, err := m.store.OpenView(max(keyValue.CreateRevision, m.store.GetCompactRevision()))
 	if err != nil {
-		return false
+		return kv.KeyValue{}
 	}
 	defer view.Close()
 	oldest, _ := view.Get(keyValue.Key)
-	return oldest.CreateRevision == keyValue.CreateRevision && oldest.IsContender(kv.GetQueuePrefix(keyValue.Key))
+	if oldest.CreateRevision != keyValue.CreateRevision {
+		return kv.KeyValue{}
+	}
+	oldest.Key = keyValue.Key
+	oldest.Value = nil
+	return oldest
 }
 
 // IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because the cluster version is below Version4.

@@ -60,6 +60,9 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 		// Readers rely on the status as soon as they see the version.
 		m.retainContenders(m.findMovedContenders())
 	}
+	if previous < Version5 && Version(version) >= Version5 {
+		m.retainChosenContenders(request[size:])
+	}
 	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
 		m.markLargeLeases()
