@@ -10,7 +10,7 @@ type CommitBound struct {
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
 	// CommitIndex is the leader's commit index when this replica began to catch up. It is
-	// the only bound that a leader of the first release provides, and is not sent in messages.
+	// the only bound that a leader of release 0.1 provides, and is not sent in messages.
 	CommitIndex uint64 `json:"commitIndex,omitempty"`
 }
 

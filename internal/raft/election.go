@@ -153,10 +153,7 @@ func (n *Node) handlePreVoteResponse(m *Message) {
 		// The candidate of that term may still be saving its vote.
 		n.election.deadline += n.getHeartbeatInterval() + 2*n.storage.saveDuration
 	} else if n.role == rolePreCandidate && m.Nonce == n.election.nonce {
-		// The first release echoes no SendTime.
-		if m.SendTime != 0 {
-			n.election.roundTripTime = min(n.now.Boot-m.SendTime, n.config.ElectionTimeout)
-		}
+		n.election.roundTripTime = min(n.now.Boot-m.SendTime, n.config.ElectionTimeout)
 		n.recordBallot(m)
 		n.concludePreVote()
 	}
@@ -183,7 +180,6 @@ func (n *Node) startCampaign(isTransfer bool) {
 	for _, member := range n.log.getMembership() {
 		if preVote, hasResponded := preVotes[member.ID]; hasResponded && !preVote.isVerified && !isTransfer {
 			n.recordVerification(Verification{ID: member.ID, CampaignTerm: n.term})
-			n.supersedeLegacyProcesses(member.ID, preVote.incarnation, 0)
 		}
 	}
 	for _, member := range n.log.getMembership() {

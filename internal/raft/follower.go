@@ -34,9 +34,7 @@ type followerState struct {
 	isUnanimous       bool
 	// completedVerificationIndex is verificationIndex once that catch-up, and not the operator, has verified this process.
 	completedVerificationIndex uint64
-	// verificationDeadline, if not zero, ends the wait for a leader that takes this unverified incarnation for verified.
-	verificationDeadline time.Duration
-	hasLeaderResigned    bool
+	hasLeaderResigned          bool
 	// Until postponedUntil, the node neither campaigns nor grants a PreVote to a rival of postponedForID.
 	postponedUntil time.Duration
 	postponedForID MemberID
@@ -105,7 +103,6 @@ func (n *Node) handleAppend(m *Message) {
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
-		n.requestMissingVerification(m)
 		if m.VerificationIndex > f.verificationIndex {
 			f.verificationIndex, f.isUnanimous = m.VerificationIndex, m.IsUnanimous
 		}
@@ -143,7 +140,7 @@ func (n *Node) acceptEntry(entry Entry) {
 // driver must restore the state machine from the snapshot, and a later Write names it.
 func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
 	n.learnFromPeer(header)
-	if n.isReplaced || n.IsSenderSuperseded(header) || !n.acceptTerm(header) || !n.followLeader(header) {
+	if n.isReplaced || !n.acceptTerm(header) || !n.followLeader(header) {
 		return false
 	}
 	n.follower.matchIndex = max(n.follower.matchIndex, position.Index)
@@ -173,7 +170,7 @@ func (n *Node) flushFollower() {
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
 		isBacklogged:   n.log.countBytes(min(n.appliedIndex, n.storage.savedIndex), n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
 		isApplyStalled: n.isStalledBefore(n.commitIndex), isDiskStalled: n.isDiskStalled(),
-		hasApplyLag: n.isVersion2 && n.exceedsLag(n.appliedIndex, n.commitIndex, applyLagFactor),
+		hasApplyLag: n.exceedsLag(n.appliedIndex, n.commitIndex, applyLagFactor),
 	}
 	proposals := n.takeProposalsToForward()
 	if summary == f.lastResponse && n.log.countBytes(f.reportedCommitIndex, n.commitIndex) <= n.config.MaxInflightBytes/4 && !f.rejection.IsRejected && len(proposals) == 0 {

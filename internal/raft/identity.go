@@ -7,7 +7,7 @@ type Identity struct {
 	Name      string   `json:"name"`
 	// Membership is a committed membership. The replica uses it until its log holds one.
 	Membership Membership `json:"membership"`
-	// CommitBound is the highest that a peer reported during discovery. The first release ignores it.
+	// CommitBound is the highest that a peer reported during discovery.
 	CommitBound CommitBound `json:"floor,omitzero"`
 	// PromisedVersion is the cluster version that every release that runs as this member must support. Zero means 1.
 	PromisedVersion uint32 `json:"promisedVersion,omitempty"`

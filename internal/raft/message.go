@@ -8,6 +8,9 @@ import (
 // Incarnation identifies one run of a replica's process. It is drawn at random, and NewNode ends it with incarnationMarker.
 type Incarnation [16]byte
 
+// incarnationMarker tells a peer of release 0.4 that the process gives up its verification when it is replaced.
+const incarnationMarker = "\xc7\x1e\x5a\x04"
+
 // MessageType selects the meaning of a Message.
 type MessageType uint8
 
@@ -27,15 +30,15 @@ const (
 	MessageTimeoutNow
 	// MessageResign announces that the leader of Term has stepped down.
 	MessageResign
-	// MessageCommitBound tells a newly connected peer the CommitBound. Its Term is zero, so the first release ignores it.
+	// MessageCommitBound tells a newly connected peer the CommitBound. Its Term is zero.
 	MessageCommitBound
-	// MessageTermQuery asks a voter whether it is still in Term. It and its answer exist from cluster version 2.
+	// MessageTermQuery asks a voter whether it is still in Term.
 	// LogTerm, Index and Epoch hold the Term, Index and CampaignTerm of the voter's Verification.
 	MessageTermQuery
 	MessageTermAnswer
-	// MessageProbe holds a Probe, and does not affect the recipient's term. It exists from cluster version 3.
+	// MessageProbe holds a Probe, and does not affect the recipient's term.
 	MessageProbe
-	// MessageHeartbeat is an append without a log position, which overtakes a queue of entries. It exists from cluster version 3.
+	// MessageHeartbeat is an append without a log position, which overtakes a queue of entries.
 	MessageHeartbeat
 )
 
@@ -68,24 +71,24 @@ type Message struct {
 	Epoch uint64
 	// IsBacklogged asks the leader to withhold entries until the follower has applied and saved more.
 	IsBacklogged bool
-	// IsApplyStalled reports that the follower cannot answer renewals. The first release ignores it.
+	// IsApplyStalled reports that the follower cannot answer renewals.
 	IsApplyStalled bool
-	// IsDiskStalled reports that the follower saves nothing. It is sent in the position of IsEmpty, where earlier releases ignore it.
+	// IsDiskStalled reports that the follower saves nothing. It is sent in the position of IsEmpty.
 	IsDiskStalled bool
-	// NeedsThrottling reports that the follower's apply lags, or asks a follower to delay its large proposals. It exists from cluster version 2.
+	// NeedsThrottling reports that the follower's apply lags, or asks a follower to delay its large proposals.
 	NeedsThrottling bool
 
 	// Round and SendTime are set by the leader and echoed by followers. Voters echo a candidate's SendTime.
 	Round    uint64
 	SendTime time.Duration
 	// LeaderLogTime is the result of the leader's EstimateLogTime, in appends and heartbeats.
-	// It is sent in the position of Nonce, where earlier releases ignore it and send 0.
+	// It is sent in the position of Nonce.
 	LeaderLogTime uint64
 	// Promise is how long after the echoed message the follower refuses to vote.
 	Promise time.Duration
 	// ReadSequence is a follower's latest read request, or the latest that the leader confirmed at ReadIndex.
 	ReadSequence, ReadIndex uint64
-	// OfferedSequence is a later request, which the follower may confirm at OfferedIndex by itself. It is zero before cluster version 2.
+	// OfferedSequence is a later request, which the follower may confirm at OfferedIndex by itself.
 	OfferedSequence, OfferedIndex uint64
 
 	// Proposals are forwarded entries; their Index is the proposal's sequence number.
@@ -93,7 +96,7 @@ type Message struct {
 	AcceptedSequence uint64
 
 	// VerificationIndex is an entry that was created after the Target incarnation started. A response echoes it after that catch-up.
-	// One of an earlier release or of a trusted disk does not, because its own count of verifications would be below getLeaderCount.
+	// One of a trusted disk does not, because its own count of verifications would be below getLeaderCount.
 	VerificationIndex uint64
 	// IsUnanimous means that Target voted in a unanimous election, so VerificationIndex need not commit.
 	IsUnanimous bool

@@ -13,7 +13,7 @@ import (
 //
 // Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
 // MessageAppendResponse has MatchIndex, Promise and proposals. The other types carry CommitBound.Index, CommitBound.Term and Verifications
-// in their positions, where the first release ignores them.
+// in their positions.
 // An entry list is a count, then index, term, log time, type, length and data for each.
 // Only a MessageProbe has a probe: the fields of Probe as varints, with the flags in the last.
 // The offer is OfferedSequence and OfferedIndex, and is absent if the former is zero.

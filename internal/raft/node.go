@@ -28,7 +28,7 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// UseLeaderLease lets the leader confirm reads without a quorum round while it holds vote promises.
 	UseLeaderLease bool
-	// IsPreferredLeader makes a leader without it hand over to this member, from cluster version 3.
+	// IsPreferredLeader makes a leader without it hand over to this member.
 	IsPreferredLeader bool
 	// RetainedLogBytes is the size of the applied entries that stay in memory. Older ones need a LogRead.
 	RetainedLogBytes int64
@@ -66,9 +66,8 @@ const (
 
 // Node is one member's consensus state. It is not safe for concurrent use.
 type Node struct {
-	config                 Config
-	now                    Time
-	isVersion2, isVersion3 bool
+	config Config
+	now    Time
 
 	term       uint64
 	vote       MemberID
@@ -88,8 +87,6 @@ type Node struct {
 	// verifications is replaced and never modified, because messages and writes share it.
 	verifications         []Verification
 	verificationsSendTime time.Duration
-	// minLogFloor is the end of the recovered log until recordLogFloor has passed it. It is zero if the member needs no such record.
-	minLogFloor Position
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
@@ -117,7 +114,7 @@ type Node struct {
 
 // NewNode returns a follower.
 func NewNode(config Config, state RecoveredState, now Time) *Node {
-	copy(config.Incarnation[incarnationMarkerOffset:], incarnationMarker)
+	copy(config.Incarnation[len(Incarnation{})-len(incarnationMarker):], incarnationMarker)
 	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
 	n.log.resetLog(state.Base, state.Membership)
 	for _, entry := range state.Entries {
@@ -125,11 +122,8 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	}
 	n.commitBound, n.verifications, n.reliesOnWitness, n.lastEntryTime = state.CommitBound, state.Verifications, state.IsVerified, now.Raw
 	n.verifiedGeneration = n.findLatestGeneration()
-	if state.IsVerified && n.verifiedGeneration == (generation{}) {
-		n.minLogFloor = Position{Index: n.log.lastIndex, Term: n.log.getLastEntry().Term}
-	}
 	if _, position := findVerification(n.verifications, config.ID); state.IsTrusted || state.IsVerified && position == len(n.verifications) {
-		// The first release saves no Verification. Those up to the end of the log preceded the last run on this disk.
+		// Release 0.1 saves no Verification. Those up to the end of the log preceded the last run on this disk.
 		n.reliesOnWitness, n.verifiedGeneration = false, n.findCoveredGeneration()
 	}
 	// A snapshot, a commit bound or a verification can be saved before the WAL has recorded its term.
@@ -148,12 +142,6 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	return n
 }
 
-// EnableVersion2 must not be called before every member supports cluster version 2.
-func (n *Node) EnableVersion2() { n.isVersion2 = true }
-
-// EnableVersion3 must not be called before every member supports cluster version 3.
-func (n *Node) EnableVersion3() { n.isVersion2, n.isVersion3 = true, true }
-
 // SetTime sets the time of the inputs that follow.
 func (n *Node) SetTime(now Time) {
 	elapsed := now.Boot - n.now.Boot
@@ -167,7 +155,8 @@ func (n *Node) SetTime(now Time) {
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
-	if n.learnFromPeer(m); n.isReplaced || n.IsSenderSuperseded(m) {
+	n.learnFromPeer(m)
+	if n.isReplaced {
 		return
 	}
 	switch m.Type {
@@ -255,12 +244,9 @@ func (n *Node) Flush() {
 	if n.isReplaced {
 		return
 	}
-	n.recordLogFloor()
 	n.shareVerifications()
 	n.raiseCommitBoundFromLog()
-	if n.isVersion3 {
-		n.flushProbes()
-	}
+	n.flushProbes()
 	if n.election.failedCampaignCount > 0 && n.log.getTerm(n.commitIndex) == n.term {
 		n.election.failedCampaignCount = 0
 	}
@@ -277,7 +263,7 @@ func (n *Node) Flush() {
 
 func (n *Node) addSender(m Message) Message {
 	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
-	m.MayOvertake = m.MayOvertake || (n.isVersion3 && m.Type != MessageAppend && m.Type != MessageAppendResponse)
+	m.MayOvertake = m.MayOvertake || (m.Type != MessageAppend && m.Type != MessageAppendResponse)
 	if m.Type != MessageAppendResponse {
 		m.CommitBound = CommitBound{Index: n.commitBound.Index, Term: n.commitBound.Term}
 	}

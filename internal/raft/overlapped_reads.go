@@ -21,7 +21,7 @@ type overlappedReads struct {
 	rotationSequence uint64
 }
 
-func (n *Node) mayOverlapReads() bool { return n.isVersion2 && !n.config.UseLeaderLease }
+func (n *Node) mayOverlapReads() bool { return !n.config.UseLeaderLease }
 
 // findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's verifications and voters:
 // the membership is committed at the read's index, and the peer has saved it.

@@ -12,9 +12,6 @@ func TestOfferedReadCountsOnlyLeadersVoters(t *testing.T) {
 		{name: "change follows the offer", changesAfterOffer: true},
 	} {
 		c := newTestCluster(t, 5, false)
-		for _, node := range c.nodes {
-			node.EnableVersion2()
-		}
 		leader, reader, removed := c.getLeader(), c.listFollowers()[0], c.listFollowers()[3]
 		removeVoterIf := func(isRequested bool) {
 			if isRequested {
@@ -47,9 +44,6 @@ func TestOfferedReadCountsOnlyLeadersVoters(t *testing.T) {
 
 func TestOfferedReadsShareBackupRounds(t *testing.T) {
 	c := newTestCluster(t, 5, false)
-	for _, node := range c.nodes {
-		node.EnableVersion2()
-	}
 	leader, reader := c.getLeader(), c.listFollowers()[0]
 	initialRound := leader.leader.round
 	for range 10 {

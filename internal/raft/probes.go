@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// From cluster version 3 all members probe each other, so that each can compare its delay to one peer with its delay to a
+// All members probe each other, so that each can compare its delay to one peer with its delay to a
 // majority. No estimate is needed for safety. journal/slow-leader.md has the measurements behind the thresholds.
 
 // Probe is the body of a MessageProbe.
@@ -19,7 +19,7 @@ type Probe struct {
 	IsRecipientSlow bool
 	// IsPreferredLeader asks for the leadership: see shouldLead.
 	IsPreferredLeader bool
-	// IsDiskStalled and HasSavingMajority describe the sender. Earlier releases ignore them.
+	// IsDiskStalled and HasSavingMajority describe the sender.
 	IsDiskStalled, HasSavingMajority bool
 }
 
@@ -131,8 +131,6 @@ func (n *Node) ReportPeerLoss(id MemberID, lossRatio float64) {
 func (n *Node) ReportStall(duration time.Duration) { n.probes.stalledDuration += duration }
 
 func (n *Node) handleProbe(m *Message) {
-	// The sender has applied the version, which this node may still have to replay.
-	n.EnableVersion3()
 	link := n.probes.findLink(m.From)
 	if link == nil {
 		return

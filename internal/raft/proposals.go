@@ -178,7 +178,7 @@ func (p *proposalState) countForwardedBytes() (byteCount int64) {
 // hasProposalQueue reports whether a response would wait behind the forwarded proposals, because they are large or their connection is stalled.
 func (n *Node) hasProposalQueue() bool {
 	p, byteCount := &n.proposals, n.proposals.countForwardedBytes()
-	return n.isLongQueue(byteCount) || (n.isVersion3 && byteCount > 0 && n.now.Boot-p.progressTime > n.getHeartbeatInterval()/4)
+	return n.isLongQueue(byteCount) || (byteCount > 0 && n.now.Boot-p.progressTime > n.getHeartbeatInterval()/4)
 }
 
 func (n *Node) acknowledgeProposals(acceptedSequence uint64) {

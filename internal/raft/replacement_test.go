@@ -66,8 +66,8 @@ func TestLeaderCountOfOwnCatchUpIsNoDataLoss(t *testing.T) {
 	}
 }
 
-// The filter models a follower of an earlier release. A count that it has not saved would cost it its witness at its next start.
-func TestLeaderRecordsNoCountForEarlierRelease(t *testing.T) {
+// The filter models a follower that does not echo the index, as one on a trusted disk. A count that it has not saved would cost it its witness at its next start.
+func TestLeaderRecordsNoCountWithoutEcho(t *testing.T) {
 	c := newTestCluster(t, 3, false)
 	leader, member := c.getLeader(), c.listFollowers()[0]
 	config := member.config

@@ -92,7 +92,6 @@ func (n *Node) handleAppendResponse(m *Message) {
 		if !peer.isVerified && !peer.isUnanimous {
 			// From the moment at which this process counts, a former one must learn that it was replaced.
 			n.recordVerification(Verification{ID: peer.id, VerificationCount: getLeaderCount(min(m.VerificationIndex, m.Commit))})
-			n.recordLegacyCatchUp(peer)
 		}
 		peer.isVerified = true
 		peer.round = max(peer.round, m.Round)
@@ -107,7 +106,6 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.isVerified, peer.isUnanimous = false, false
 		peer.verificationIndex, n.leader.lastVerificationIndex = n.log.lastIndex, n.log.lastIndex
 		n.recordVerification(Verification{ID: peer.id, Term: n.term, Index: n.log.lastIndex})
-		n.supersedeLegacyProcesses(peer.id, peer.incarnation, n.log.lastIndex)
 	}
 	if m.SendTime > peer.contactTime {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
@@ -128,7 +126,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.rewindSentIndex(min(knownIndex, n.log.lastIndex))
 	}
 	// The peer applies committed entries before it saves them, so its reads need not wait for its disk. IsBacklogged bounds them.
-	if n.isVersion2 && m.IsVerified {
+	if m.IsVerified {
 		peer.minWindowStart = max(peer.minWindowStart, min(m.Commit, peer.sentIndex))
 	}
 	for _, proposal := range m.Proposals {
@@ -178,7 +176,7 @@ func (n *Node) hasUnsentUpdate(peer *progress) bool {
 
 // isLongQueue reports whether unacknowledgedBytes take so long to transmit that overtaking them is worth a second message.
 func (n *Node) isLongQueue(unacknowledgedBytes int64) bool {
-	return n.isVersion3 && unacknowledgedBytes > n.config.MaxInflightBytes/16
+	return unacknowledgedBytes > n.config.MaxInflightBytes/16
 }
 
 func (n *Node) buildHeartbeat(peer *progress) Message {

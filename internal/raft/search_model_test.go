@@ -112,7 +112,6 @@ func (s *searchState) restartProcess(m *searchMachine) {
 	config := m.config
 	config.Incarnation = Incarnation{s.startCount}
 	m.Node = *NewNode(config, m.disk, Time{Boot: s.now, Raw: s.now})
-	m.EnableVersion3()
 	m.probes.nextProbeTime = math.MaxInt64
 }
 

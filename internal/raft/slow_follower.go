@@ -12,9 +12,6 @@ const receiveLagFactor, applyLagFactor, saveLagFactor = 2, 2, 3
 // Nor do they wait for a peer whose probes show a fault of its machine or its link.
 func (n *Node) updateThrottling() {
 	n.leader.isThrottling = false
-	if !n.isVersion2 {
-		return
-	}
 	for _, peer := range n.leader.peers {
 		if link := n.probes.findLink(peer.id); !peer.isVerified || peer.isDown || (link != nil && link.isSlow) {
 			continue

@@ -7,9 +7,6 @@ import (
 
 func newVersion2Cluster(t *testing.T) (c *testCluster, follower *testNode, inflightBytes int64) {
 	c = newTestCluster(t, 3, false)
-	for _, node := range c.nodes {
-		node.EnableVersion2()
-	}
 	follower = c.listFollowers()[0]
 	c.proposeBytes(follower.config.MaxInflightBytes)
 	return c, follower, follower.config.MaxInflightBytes
@@ -97,18 +94,6 @@ func TestFrozenOrRecoveringFollowerCausesNoThrottling(t *testing.T) {
 	follower.isDiskStuck = false
 	follower.ReportSaved()
 	c.requireCatchUpWithoutSnapshot(follower)
-}
-
-// A follower of the first release does not bound its unsaved entries itself.
-func TestVersion1LeaderLimitsUnsavedEntries(t *testing.T) {
-	c := newTestCluster(t, 3, false)
-	follower := c.listFollowers()[0]
-	maxBytes := 2 * follower.config.MaxInflightBytes
-	follower.isDiskStuck = true
-	c.proposeBytes(3 * maxBytes)
-	if unsavedBytes := follower.log.countBytes(follower.storage.savedIndex, follower.log.lastIndex); unsavedBytes > maxBytes {
-		t.Fatalf("follower holds %d unsaved bytes, expected at most %d", unsavedBytes, maxBytes)
-	}
 }
 
 func TestFaultyFollowerDoesNotDelayLargeProposals(t *testing.T) {

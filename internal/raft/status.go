@@ -24,7 +24,7 @@ type PeerStatus struct {
 	IsHealthy  bool
 }
 
-// DelayStatus summarizes the probes. It is the zero value before cluster version 3.
+// DelayStatus summarizes the probes.
 type DelayStatus struct {
 	// QuorumDelay is the round trip to the nearest majority, or the penalty for lost packets or stalls. LeaderDelay is that to the leader.
 	QuorumDelay, LeaderDelay time.Duration

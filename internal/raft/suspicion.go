@@ -163,9 +163,6 @@ func (n *Node) recordReplacement() {
 // getCampaignDelay staggers the candidates, because two that campaign at once split the votes.
 // Members that are silent or slow come last, and preferred leaders first.
 func (n *Node) getCampaignDelay() time.Duration {
-	if !n.isVersion3 {
-		return n.drawDelay(n.getHeartbeatInterval() / 2)
-	}
 	membership, isSlow := n.log.getMembership(), n.isSlowToMajority()
 	// The order changes with the term, so that a member that cannot lead does not win again and again.
 	getPriority := func(id MemberID, isPreferred bool) uint64 {

@@ -7,7 +7,6 @@ import (
 
 func newProbingCluster(t *testing.T, nodeCount int, useLeaderLease bool) *testCluster {
 	c := newTestCluster(t, nodeCount, useLeaderLease)
-	c.getLeader().EnableVersion3()
 	c.advanceTime(testElectionTimeout)
 	return c
 }

@@ -22,7 +22,7 @@ func (n *Node) TrustDisk() error {
 	return nil
 }
 
-// findCoveredGeneration is findLatestGeneration, but at least the end of the log, because the first release saves no Verification.
+// findCoveredGeneration is findLatestGeneration, but at least the end of the log, because release 0.1 saves no Verification.
 func (n *Node) findCoveredGeneration() generation {
 	latest, logEnd := n.findLatestGeneration(), generation{term: n.log.getLastEntry().Term, index: n.log.lastIndex}
 	if latest.isAfter(logEnd) {

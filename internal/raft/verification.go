@@ -11,6 +11,8 @@ import (
 // A witness knows only the runs on its machine. A run elsewhere must first be verified by a majority without
 // it or by every voter, and each of those saves its Verification. So every later quorum holds a node that
 // can tell the member, when it returns with its former disk and witness, of a verification that it has not saved.
+//
+// Release 0.4 also saves and shares records about older processes in this form. Their IDs are those of no member.
 type Verification struct {
 	ID MemberID `json:"id"`
 	// Term and Index identify the verification entry of a catch-up.
@@ -19,7 +21,7 @@ type Verification struct {
 	// CampaignTerm is that of an election that may have been unanimous.
 	CampaignTerm uint64 `json:"campaignTerm"`
 	// VerificationCount grows with each completed verification. It covers those that no peer records: by the operator, and by a leader
-	// of the first release. A catch-up raises it above the count of an earlier process that no peer has heard: see getLeaderCount.
+	// of release 0.1. A catch-up raises it above the count of an earlier process that no peer has heard: see getLeaderCount.
 	VerificationCount uint64 `json:"verificationCount"`
 }
 
@@ -85,32 +87,15 @@ func (n *Node) shareVerifications() {
 	}
 }
 
-// requestMissingVerification handles a leader of the first release, which verifies no incarnation that it has seen verified.
-// A response under another incarnation makes it forget this one.
-func (n *Node) requestMissingVerification(m *Message) {
-	switch f := &n.follower; {
-	case n.isVerified || m.VerificationIndex != 0:
-		f.verificationDeadline = 0
-	case f.verificationDeadline == 0:
-		f.verificationDeadline = n.now.Boot + n.config.ElectionTimeout
-	case n.now.Boot >= f.verificationDeadline:
-		f.verificationDeadline = 0
-		response := n.addSender(Message{Type: MessageAppendResponse, To: m.From, Round: m.Round, SendTime: m.SendTime})
-		response.Incarnation[0]++
-		n.messages = append(n.messages, response)
-	}
-}
-
 // learnFromPeer must precede all other processing of m.
 func (n *Node) learnFromPeer(m *Message) {
 	n.raiseCommitBound(m.CommitBound)
 	for _, verification := range m.Verifications {
 		n.recordVerification(verification)
 	}
-	n.recordLegacySender(m)
 }
 
-// encodeVerifications returns entries for the position of the proposals, which the first release reads only in an append response.
+// encodeVerifications returns entries for the position of the proposals.
 func encodeVerifications(verifications []Verification) (entries []Entry) {
 	for _, a := range verifications {
 		data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(a.ID)), a.VerificationCount)

@@ -240,7 +240,6 @@ func (a *applyStage) publishApplied() {
 		deadline = noDeadline
 	}
 	a.expiryDeadline.Store(int64(deadline))
-	a.appliedVersion.Store(uint32(a.machine.GetVersion()))
 	a.periodicSave.replayTime.Store(int64(a.machine.GetReplayTime()))
 	a.appliedIndex.Store(a.position.Index)
 	a.reads = a.completeAppliedReads(a.reads)

@@ -15,7 +15,7 @@ import (
 )
 
 // commitBoundFileName holds a little-endian CRC-32 and a commitBoundRecord in JSON. It is apart from
-// the WAL, so that damage to the log does not lower it. The first release ignores the file.
+// the WAL, so that damage to the log does not lower it.
 const commitBoundFileName = "floor"
 
 type commitBoundRecord struct {

@@ -12,12 +12,12 @@ import (
 	"quorate/internal/state/fsm"
 )
 
-// From cluster version 2, a proposal's payload may be compressedMarker followed by an S2 block of its commands.
+// A proposal's payload may be compressedMarker followed by an S2 block of its commands.
 // The proposer compresses it once, and the leader's link, every WAL and every retained log share the gain.
 const (
 	// compressedMarker starts no command: it would be an empty hash report.
 	compressedMarker = 1
-	// packedMarker would be a hash report of one byte. From cluster version 3 it precedes the number of commands
+	// packedMarker would be a hash report of one byte. It precedes the number of commands
 	// (2 bytes) and their form of fsm.Packer. An S2 block may contain that form.
 	packedMarker      = 3
 	packedHeaderBytes = 3
@@ -83,9 +83,7 @@ func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
 }
 
 func (p *proposer) compressIfUseful(commands []byte) []byte {
-	if p.version >= fsm.Version3 {
-		commands = p.packed.packPayload(&p.packer, commands)
-	}
+	commands = p.packed.packPayload(&p.packer, commands)
 	if p.remainingSkipCount > 0 {
 		p.remainingSkipCount--
 		return commands

@@ -12,10 +12,10 @@ import (
 	"quorate/internal/wire"
 )
 
-func TestProposalsAreCompressedFromVersion2(t *testing.T) {
+func TestProposalsAreCompressed(t *testing.T) {
 	const leaseID, groupCount = 7, 8
-	var walBytes [4]int64
-	for version := 1; version <= 3; version++ {
+	for _, version := range []fsm.Version{fsm.Version4, fsm.NewestVersion} {
+		var commandBytes int64
 		config := newTestConfig()
 		config.InitialMembership[0].InitialVersion = uint32(version)
 		r := startReplica(t, config)
@@ -27,7 +27,9 @@ func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 			g := newTestGroup()
 			for index := range maxGroupCommands {
 				key := fmt.Appendf(nil, "a/prefix/that/all/keys/share/%d/%d", groupIndex, index)
-				g.AddCommand(1, PriorityNormal, encodePut(t, &pb.PutRequest{Key: key, Value: key, Lease: leaseID * int64(index%2)}))
+				command := encodePut(t, &pb.PutRequest{Key: key, Value: key, Lease: leaseID * int64(index%2)})
+				commandBytes += int64(len(command))
+				g.AddCommand(1, PriorityNormal, command)
 			}
 			r.proposeGroup(g)
 			r.stepUntilIdle()
@@ -36,7 +38,9 @@ func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 		proposeRequest(fsm.KindLeaseRevoke, wire.AppendInt(nil, wire.LeaseIDField, leaseID))
 		r.stepUntilIdle()
 		expectedHash := r.GetMachine().GetHash()
-		walBytes[version] = r.storage.log.GetAppendedBytes()
+		if walBytes := r.storage.log.GetAppendedBytes(); walBytes > commandBytes/2 {
+			t.Fatalf("WAL has %d bytes at version %d, expected at most half of the commands' %d", walBytes, version, commandBytes)
+		}
 		testutil.RequireNoError(t, r.Close())
 
 		offline := fsm.New()
@@ -46,8 +50,5 @@ func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 				t.Fatalf("replay at version %d gives hash %x and %d keys, expected %x and the keys without a lease", version, hash, keyCount, expectedHash)
 			}
 		}
-	}
-	if max(walBytes[2], walBytes[3]) > walBytes[1]/2 {
-		t.Fatalf("WAL has %d bytes at versions 2 and 3, expected at most half of the %d at version 1", walBytes[2:], walBytes[1])
 	}
 }

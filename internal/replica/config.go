@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
@@ -88,6 +89,9 @@ type Config struct {
 	ObserveInstall func()
 	// ObserveMembership, if set, is called after the membership or the commit bound has changed, before any message that follows from it.
 	ObserveMembership func(raft.LogSummary)
+
+	// MinServedVersion is the cluster version below which IsVerified is false. Older logs still replay and commit.
+	MinServedVersion fsm.Version
 }
 
 func (c *Config) applyDefaults() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/wal"
 )
@@ -53,8 +52,6 @@ type consensusStage struct {
 	// committedEntries and ownGroups are empty buffers between steps.
 	committedEntries []raft.Entry
 	ownGroups        []*ProposalGroup
-	// supersededIncarnations holds the ignored processes that were logged.
-	supersededIncarnations map[raft.MemberID]raft.Incarnation
 }
 
 func (c *consensusStage) advanceConsensus() {
@@ -69,13 +66,6 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.proposer.takeArrivals()
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
-	c.proposer.version = fsm.Version(c.appliedVersion.Load())
-	if c.proposer.version >= fsm.Version2 {
-		c.node.EnableVersion2()
-	}
-	if c.proposer.version >= fsm.Version3 {
-		c.node.EnableVersion3()
-	}
 
 	c.proposer.withdrawCanceled(c.node, c.config.Transport, now.Boot)
 	for index := range c.inputs.frames {
@@ -136,13 +126,6 @@ func (c *consensusStage) handleFrame(frame *receivedFrame) {
 		return
 	}
 	c.message.From, c.message.To = frame.from, c.config.MemberID
-	if c.node.IsSenderSuperseded(&c.message) && c.supersededIncarnations[frame.from] != c.message.Incarnation {
-		if c.supersededIncarnations == nil {
-			c.supersededIncarnations = map[raft.MemberID]raft.Incarnation{}
-		}
-		c.supersededIncarnations[frame.from] = c.message.Incarnation
-		c.config.Logger.Warn("ignoring a replaced process of an earlier release; stop it and delete its data directory", "member", formatID(frame.from))
-	}
 	if frame.snapshot == nil {
 		c.node.HandleMessage(&c.message)
 	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {

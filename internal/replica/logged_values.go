@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/raft"
-	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/wal"
 )
@@ -25,7 +24,7 @@ type loggedValue struct {
 func (a *applyStage) collectLoggedValues(entry *raft.Entry, previousRevision int64) {
 	store := a.machine.GetStore()
 	revision := store.GetRevision()
-	if revision == previousRevision || int64(len(entry.Data)) < (revision-previousRevision)*minLoggedValueBytes || a.machine.GetVersion() < fsm.Version2 {
+	if revision == previousRevision || int64(len(entry.Data)) < (revision-previousRevision)*minLoggedValueBytes {
 		return
 	}
 	// A listed value stays in memory after it is overwritten, and the next capture can be late. The snapshot writes unlisted values itself.

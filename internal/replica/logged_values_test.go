@@ -66,7 +66,7 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 		version        fsm.Version
 		linkErr        error
 		isCopyExpected bool
-	}{{fsm.Version2, nil, false}, {fsm.Version2, syscall.EXDEV, true}, {fsm.Version1, nil, true}} {
+	}{{fsm.Version2, nil, false}, {fsm.Version2, syscall.EXDEV, true}} {
 		w, snapshotBytes := startValueWriter(t, test.version), 0
 		w.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
 			if operation == memfs.OperationSync && strings.Contains(path, SnapshotDirectoryName) {

@@ -23,6 +23,8 @@ func (d directTransport) Send(to raft.MemberID, frame []byte) {
 	d.replicas[to].ReceiveFrame(d.from, slices.Clone(frame))
 }
 
+func (d directTransport) SendControl(to raft.MemberID, frame []byte) { d.Send(to, frame) }
+
 func (directTransport) IsUnreachable(raft.MemberID) bool { return false }
 
 // hookedContext calls beforeDone in Done, which waitForProposal calls before each submission.

@@ -52,7 +52,6 @@ type pipeline struct {
 	expiryDeadline atomic.Int64
 	// estimatedLogTime is the latest result of raft.Node.EstimateLogTime.
 	estimatedLogTime atomic.Int64
-	appliedVersion   atomic.Uint32
 	// startTime is that of the first consensus step.
 	startTime atomic.Int64
 	// barrierTime is the request time of the latest successful periodic read barrier.

@@ -41,8 +41,6 @@ type proposer struct {
 
 	nextCancellationCheckTime time.Duration
 
-	// version is the applied cluster version.
-	version fsm.Version
 	// remainingSkipCount is the number of proposals until the next attempt at compression.
 	remainingSkipCount int
 
@@ -132,7 +130,7 @@ func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (grou
 		next.largeBytes += g.countLargeBytes()
 	}
 	// Large values would occupy the consensus stage for milliseconds, and are often compressed already.
-	if p.version >= fsm.Version2 && first.entryType == raft.EntryCommands && next.largeBytes == 0 {
+	if first.entryType == raft.EntryCommands && next.largeBytes == 0 {
 		payload = p.compressIfUseful(payload)
 	}
 	next.id = node.Propose(first.entryType, payload)

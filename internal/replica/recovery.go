@@ -96,7 +96,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	diskID, sequence, hasWitness := config.Witness.Load()
 	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
 	state.IsTrusted = state.IsVerified && record.IsTrusted
-	// The witness overrides saved evidence, which the first release does not clear.
+	// The witness overrides saved evidence, which release 0.1 does not clear.
 	if !state.IsVerified {
 		state.DataLoss = disk.findDataLoss(record.DataLoss, config.Witness)
 	}

@@ -15,7 +15,7 @@ import (
 	"quorate/internal/wire"
 )
 
-// silentPeers also drops the control messages of cluster version 3.
+// silentPeers also drops the control messages.
 type silentPeers struct{ noPeers }
 
 func (silentPeers) SendControl(raft.MemberID, []byte) {}

@@ -74,8 +74,11 @@ func (r *Replica) GetLeaderlessDuration() time.Duration {
 	return max(r.config.Clock.ReadSample().Boot-dueTime, 0)
 }
 
-// IsVerified reports whether the replica's disk is known to be current.
-func (r *Replica) IsVerified() bool { return r.isVerified.Load() }
+// IsVerified reports whether the replica may answer clients: its disk is known to be current,
+// and it has applied Config.MinServedVersion.
+func (r *Replica) IsVerified() bool {
+	return r.isVerified.Load() && r.GetMachine().GetVersion() >= r.config.MinServedVersion
+}
 
 // IsAvailable reports whether a read barrier succeeded within the last three election timeouts.
 func (r *Replica) IsAvailable() bool { return r.isAvailable.Load() }

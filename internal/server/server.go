@@ -170,6 +170,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		LeaderZone:            s.config.LeaderZone,
 		Logger:                s.config.Logger,
 		ElectionTimeout:       s.config.ElectionTimeout,
+		MinServedVersion:      peer.MinClusterVersion,
 		UseLeaderLease:        s.config.UseLeaderLease,
 		HistoryBytes:          s.config.HistoryBytes,
 		MaxHistoryExcessBytes: s.config.getMaxHistoryExcessBytes(),
@@ -246,6 +247,13 @@ func (s *server) serveClients(ctx context.Context) error {
 		return clientServer.Serve(clientListener)
 	})
 	s.transport.Start(peerHandler{s.replica})
+	tasks.Go(func() error {
+		err := s.raiseToMinVersion(ctx)
+		if err != nil {
+			beginShutdown()
+		}
+		return err
+	})
 	go s.publishMember(ctx)
 	status := s.replica.GetStatus()
 	s.config.Logger.Info("serving clients", "address", s.config.ListenClient,

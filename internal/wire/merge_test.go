@@ -110,13 +110,10 @@ func FuzzTxnRequest(f *testing.F) {
 		if expectedErr != nil || actualErr != nil || !proto.Equal(convertTxn(&actual), &expected) {
 			t.Fatalf("request is %v with error %v, expected %v with error %v", convertTxn(&actual), actualErr, &expected, expectedErr)
 		}
-		if actual.Decode(data) != nil {
+		if actual.Decode(data) != nil || actual.IsIrregular {
 			return
 		}
-		if actual.IsIrregular {
-			data, actualErr = NormalizeTxn(data)
-		}
-		if err := errors.Join(actualErr, actual.DecodeVersion1(data)); err != nil || !proto.Equal(convertTxn(&actual), &expected) {
+		if err := actual.DecodeVersion1(data); err != nil || !proto.Equal(convertTxn(&actual), &expected) {
 			t.Fatalf("version 1 request is %v with error %v, expected %v", convertTxn(&actual), err, &expected)
 		}
 	})

@@ -3,7 +3,6 @@ package wire
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -144,7 +143,7 @@ type TxnRequest struct {
 	Compares         []Compare
 	Success, Failure []Operation
 	// IsIrregular means that Decode merged an operation or skipped an unknown field,
-	// so that DecodeVersion1 may give another result. NormalizeTxn removes the difference.
+	// so that DecodeVersion1 may give another result.
 	IsIrregular bool
 	// HasRangeOrIgnoredValue is false if the work of the transaction, at any depth, is proportional to its length.
 	HasRangeOrIgnoredValue bool
@@ -162,15 +161,6 @@ func (t *TxnRequest) Decode(message []byte) error {
 // of an operation's message, and counts unknown fields as elements.
 func (t *TxnRequest) DecodeVersion1(message []byte) error {
 	return t.decodeWith(txnDecoder{isVersion1: true}, message)
-}
-
-// NormalizeTxn returns the canonical encoding of a TxnRequest that Decode accepts.
-func NormalizeTxn(message []byte) ([]byte, error) {
-	var request pb.TxnRequest
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, &request) != nil {
-		return nil, ErrMalformed
-	}
-	return proto.Marshal(&request)
 }
 
 func (t *TxnRequest) decodeWith(decoder txnDecoder, message []byte) error {

@@ -6,10 +6,6 @@ import (
 	"quorate/internal/kv"
 )
 
-// Version1ProxyMetadataKey marks the Watch stream of a proxy of the first release. That proxy takes the header revision of
-// a fragment as one through which the watch is complete, and that of a created response as the current revision.
-const Version1ProxyMetadataKey = "quorate-feed"
-
 // ResumesLateWatchMetadataKey marks a Watch stream whose client creates a late watch again.
 const ResumesLateWatchMetadataKey = "quorate-resumes-late-watch"
 

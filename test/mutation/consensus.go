@@ -85,9 +85,9 @@ var consensusMutations = []mutation{
 		selectSchedule("FormerProcessIsNotVerifiedAgainRightAfterItsReplacement"),
 	},
 	{
-		"leader counts an earlier release's verification", "internal/raft/replication.go",
+		"leader counts a verification that was not echoed", "internal/raft/replication.go",
 		"min(m.VerificationIndex, m.Commit)", "min(peer.verificationIndex, m.Commit)",
-		suite{packagePath: "./internal/raft", testPattern: "^TestLeaderRecordsNoCountForEarlierRelease$"},
+		suite{packagePath: "./internal/raft", testPattern: "^TestLeaderRecordsNoCountWithoutEcho$"},
 	},
 	{
 		"former process ignores a trusted copy", "internal/raft/replacement.go",
@@ -220,17 +220,7 @@ var consensusMutations = []mutation{
 		selectSchedule("FollowerReadTakesOneRoundTrip"),
 	},
 	{
-		"reads overlap at cluster version 1", "internal/replica/consensus.go",
-		"c.proposer.version >= fsm.Version2", "c.proposer.version >= fsm.Version1",
-		randomSeeds,
-	},
-	{
-		"superseded legacy process counts", "internal/raft/node.go",
-		" || n.IsSenderSuperseded(m)", "",
-		suite{packagePath: "./internal/raft", testPattern: "^TestSupersededLegacyProcessCountsTowardNoMajority$"},
-	},
-	{
-		"upgrade from the first release costs the witness", "internal/raft/node.go",
+		"upgrade from release 0.1 costs the witness", "internal/raft/node.go",
 		"state.IsVerified && position == len(n.verifications)", "position < 0",
 		suite{packagePath: "./internal/raft", testPattern: "^TestWitnessOfFirstReleaseHoldsOnlyIfLogCoversVerification$"},
 	},

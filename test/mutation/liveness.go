@@ -52,9 +52,4 @@ var livenessMutations = []mutation{
 		"elapsed - n.config.ElectionTimeout/5", "elapsed - n.getTimeScale()/5",
 		suite{packagePath: "./internal/raft", testPattern: "^TestPauseOfAllNodesKeepsLeaderWithShortElectionTimeout$"},
 	},
-	{
-		"first release's leader never verifies again", "internal/raft/follower.go",
-		"n.requestMissingVerification(m)", "",
-		suite{packagePath: "./internal/raft", testPattern: "^TestLeaderOfFirstReleaseVerifiesAgain$"},
-	},
 }

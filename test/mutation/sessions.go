@@ -16,7 +16,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"repeated write gets a new number", "internal/transport/batchrpc/session.go",
-		"write.copyCount == 1 && s.id != 0", "s.id != 0",
+		"write.copyCount == 1 {", "s.id != 0 {",
 		proxySeeds,
 	},
 	{

@@ -27,11 +27,6 @@ var slowMachineMutations = []mutation{
 		"f.suspicion = n.evaluateLeader(leader)", `if f.suspicion = n.evaluateLeader(leader); f.suspicion != "" { n.election.promisedUntil, n.election.restartHoldUntil = 0, 0 }`,
 		exhaustiveSearch,
 	},
-	{
-		"probes are sent at cluster version 2", "internal/replica/consensus.go",
-		"c.proposer.version >= fsm.Version3", "c.proposer.version >= fsm.Version2",
-		selectSchedule("LeaderServesNoStaleReadAfterPause"),
-	},
 	// Detection
 	{
 		"suspecting voter renews its promise", "internal/raft/follower.go",

@@ -24,7 +24,6 @@ const (
 	checkerSingleLeader    = "single leader"
 	checkerStateHash       = "state hash"
 	checkerLiveness        = "liveness"
-	checkerVersion         = "version"
 )
 
 // violation is the panic value that ends a run.
@@ -103,13 +102,7 @@ func (k *checker) observeMessage(m *raft.Message) {
 		k.commitBoundMessage.From, k.commitBoundMessage.CommitBound = m.From, m.CommitBound
 	}
 	if m.Type >= raft.MessageTermQuery || m.OfferedSequence != 0 {
-		if k.version < fsm.Version2 {
-			reportViolation(checkerVersion, "%s was sent at cluster version %d", formatMessage(m), k.version)
-		}
 		k.cluster.counters["message of version 2"]++
-	}
-	if (m.Type >= raft.MessageProbe || m.MayOvertake) && k.version < fsm.Version3 {
-		reportViolation(checkerVersion, "%s was sent at cluster version %d", formatMessage(m), k.version)
 	}
 	if m.Type == raft.MessageAppend {
 		k.checkSingleLeader(m)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/watch"
@@ -215,21 +213,6 @@ func TestOpenStreamOutlivesTokenButNotRevocation(t *testing.T) {
 			t.Errorf("the streams ended with %v and %v, expected only the first to end", c.closeError, other.closeError)
 		}
 	})
-}
-
-func TestUpstreamWithoutFeedMethodIsNamedInError(t *testing.T) {
-	w := newWorld(t, 1, watch.Limits{})
-	r := w.addReplica()
-	p := w.addProxy(0, r.node)
-	c := w.openClient(p.node, "", defaultWindowBytes)
-	r.isPaused, c.pipe.isStalled = true, true
-	w.putKeys(1, "a")
-	c.createWatch(newPrefixRequest("a"))
-	w.settleWork()
-	p.feedPipe.closePipe(status.Error(codes.Unimplemented, "unknown service"))
-	if w.settleWork(); !strings.Contains(fmt.Sprint(c.pipe.finishError), "upgrade replicas first") {
-		t.Errorf("the stream ended with %v, expected the advice to upgrade", c.pipe.finishError)
-	}
 }
 
 func TestOverlappingRangesLeaveTheScan(t *testing.T) {

@@ -326,7 +326,7 @@ func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 	// Clients resume after the header revision, so it passes no undelivered event. A fragment has the revision of its
 	// events, because etcd's Go client keeps the header of the first one.
 	revision := prefix.next.Revision - 1
-	if prefix.next.EventIndex > 0 && !s.isVersion1Proxy {
+	if prefix.next.EventIndex > 0 {
 		revision++
 	}
 	s.sendResponse(s.shard.flushQueue, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))

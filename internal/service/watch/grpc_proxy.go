@@ -22,7 +22,7 @@ const errResumedEndedWatch = RefusalError("quorate: start_revision is derived fr
 // Unlike other users of etcd's Go client, it sends no API version. Clients in other languages have another user agent.
 func (s *stream) isGRPCProxyRequest(r *request) bool {
 	return r.selector.HasPrevious && r.needsNotices && !r.allowsFragments && !r.selector.ExcludesPut && !r.selector.ExcludesDelete &&
-		r.id == 0 && r.startRevision >= 0 && s.feed == nil && !s.isVersion1Proxy &&
+		r.id == 0 && r.startRevision >= 0 && s.feed == nil &&
 		!s.transport.HasMetadata(rpctypes.MetadataClientAPIVersionKey) && !rpc.RequiresLeader(s.transport) &&
 		strings.HasPrefix(s.transport.GetMetadata(rpc.UserAgentKey), "grpc-go/")
 }

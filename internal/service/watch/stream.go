@@ -71,14 +71,14 @@ type stream struct {
 	wasAuthorized   bool
 	// isGRPCProxy is the result of isGRPCProxyRequest for the last answered create request.
 	isGRPCProxy bool
-	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
-	isVersion1Proxy bool
 }
 
 // AcceptWatchStream is the rpc.StreamHandler of the Watch method.
 func (h *Hub) AcceptWatchStream(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
-	isVersion1Proxy := transport.GetMetadata(wire.Version1ProxyMetadataKey) != ""
-	return h.addStream(flushQueue, &stream{transport: transport, session: h.backend.OpenSession(transport), isVersion1Proxy: isVersion1Proxy})
+	if transport.GetMetadata(wire.Version1ProxyMetadataKey) != "" {
+		return rpc.NewRefusingHandler(wire.ErrProxyTooOld)(flushQueue, transport)
+	}
+	return h.addStream(flushQueue, &stream{transport: transport, session: h.backend.OpenSession(transport)})
 }
 
 func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
@@ -316,7 +316,7 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 // omitsFirstPrevious reports whether r starts at the compaction revision. The values that its events replaced are older
 // than the compaction, so etcd omits them, and Kubernetes' storage tests expect that. An open watch never loses them.
 func (s *stream) omitsFirstPrevious(r *request) bool {
-	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision && !s.isVersion1Proxy
+	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision
 }
 
 // prepareRequests is subject to the quantum's cost, so that a poller reads a burst of requests quickly and then serves its other sockets.
@@ -440,10 +440,8 @@ func (s *stream) addWatcher(r *request) {
 	}
 	s.insertWatcher(w)
 	s.wasAuthorized = true
-	if !s.isVersion1Proxy {
-		// npm's etcd3 resumes after this header too, where the current revision would skip or repeat events.
-		revision = w.nextRevision - 1
-	}
+	// npm's etcd3 resumes after this header too, where the current revision would skip or repeat events.
+	revision = w.nextRevision - 1
 	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
 	if w.nextRevision >= owner.position {
 		w.joinLiveWatchers()

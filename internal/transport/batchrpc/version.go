@@ -3,10 +3,8 @@ package batchrpc
 import (
 	"strconv"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // Version is a version of the protocol. Each one only adds kinds and forms, so a decoder accepts all of them, and an
@@ -29,10 +27,6 @@ const (
 	probedClusterMetadataKey = "quorate-probed-cluster-id"
 )
 
-// ErrProxyTooOld refuses the stream of a proxy that predates release 0.4.
-var ErrProxyTooOld = status.Error(codes.FailedPrecondition,
-	"quorate: the proxy runs release 0.3 or earlier, which release 0.5 does not serve: upgrade that proxy")
-
 // BuildHandshakeMetadata returns the keys and values with which a proxy opens ExchangeMethod.
 func BuildHandshakeMetadata(probedClusterID uint64) []string {
 	return []string{
@@ -46,12 +40,12 @@ func negotiateVersion(peerVersion uint64) Version {
 	return Version(min(peerVersion, uint64(CurrentVersion)))
 }
 
-// readStreamVersion returns the version of a stream, or ErrProxyTooOld.
+// readStreamVersion returns the version of a stream, or wire.ErrProxyTooOld.
 func readStreamVersion(info rpc.CallInfo) (Version, error) {
 	peerVersion, _ := strconv.ParseUint(info.GetMetadata(versionMetadataKey), 10, 64)
 	version := negotiateVersion(peerVersion)
 	if version < VersionDeadlines || info.GetMetadata(probedClusterMetadataKey) == "" {
-		return 0, ErrProxyTooOld
+		return 0, wire.ErrProxyTooOld
 	}
 	return version, nil
 }

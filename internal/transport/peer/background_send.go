@@ -26,9 +26,8 @@ var encodingBufferPool = sync.Pool{New: func() any { return new(encodingBuffer) 
 
 // SendInBackground is Send for a large frame of about byteCount bytes. Another goroutine calls encodeParts with an empty
 // buffer and then checksums and writes the result, so that the caller's core does not do this once per peer.
-// mayCompress must be false before cluster version 3.
 func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, mayCompress bool, encodeParts func(buffer []byte) [][]byte) {
-	if c := t.findActiveConnection(to); c != nil && !c.isQuarantined.Load() {
+	if c := t.findActiveConnection(to); c != nil {
 		c.sendMutex.Lock()
 		defer c.sendMutex.Unlock()
 		c.hasSent = true

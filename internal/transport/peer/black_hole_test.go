@@ -45,12 +45,11 @@ func TestLinkUsesSmallSegmentsWhenHelloIsDropped(t *testing.T) {
 	listener := &blackHoleListener{Listener: second.listener, t: t}
 	second.listener = listener
 	for _, node := range nodes {
-		node.options.SupportedVersion, node.options.Timeout = controlVersion, time.Second
+		node.options.Timeout = time.Second
 	}
 	// Only the first node dials.
 	second.startMember(t, testClusterID, membership[1:])
 	first.startMember(t, testClusterID, membership)
-	testutil.RequireNoError(t, first.savePromise(controlVersion))
 	testutil.WaitUntil(t, "the control connection is open", func() bool { return (*first.links.Load())[2].control.active.Load() != nil })
 	listener.isDropping.Store(true)
 	first.ResetConnection(2)
@@ -81,12 +80,11 @@ func TestFailuresDuringPartitionAreIgnored(t *testing.T) {
 	const timeout = 3 * time.Second
 	nodes, membership := newNodes(t, 2)
 	for _, node := range nodes {
-		node.options.SupportedVersion, node.options.Timeout = controlVersion, timeout
+		node.options.Timeout = timeout
 	}
 	// Only the first node dials.
 	nodes[1].startMember(t, testClusterID, membership[1:])
 	nodes[0].startMember(t, testClusterID, membership)
-	testutil.RequireNoError(t, nodes[0].savePromise(controlVersion))
 	l := (*nodes[0].links.Load())[2]
 	testutil.WaitUntil(t, "the control connection is open", func() bool { return l.control.active.Load() != nil })
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/clock"
@@ -20,8 +19,6 @@ type connection struct {
 	remote hello
 	// startTime is a result of clock.ReadMonotonic.
 	startTime time.Duration
-	// quarantine.go describes these two.
-	isQuarantined, hasDroppedMessage atomic.Bool
 
 	// ctx ends when the connection is closed. Its cause is the first reason.
 	ctx    context.Context
@@ -66,10 +63,7 @@ func (c *connection) sendFrame(kind frameKind, payload []byte) {
 }
 
 func (c *connection) writeFrame(kind frameKind, payloadParts ...[]byte) error {
-	header := appendFrameHeader(c.sendHeader[:0], kind, payloadParts)
-	if c.remote.SupportsLengthChecksum {
-		header = appendLengthChecksum(header)
-	}
+	header := appendLengthChecksum(appendFrameHeader(c.sendHeader[:0], kind, payloadParts))
 	c.sendParts = append(append(c.sendParts[:0], header), payloadParts...)
 	defer clear(c.sendParts)
 	return c.socket.writeParts(c.sendParts)

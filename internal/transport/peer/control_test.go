@@ -13,11 +13,10 @@ import (
 func TestControlFrameOvertakesQueuedFrames(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, useTLS bool) {
 		first, second := startPair(t, useTLS, func(first, second *testNode) {
-			first.options.SupportedVersion, second.options.SupportedVersion = controlVersion, controlVersion
 			first.options.Timeout, second.options.Timeout = time.Hour, time.Hour
 		})
-		first.SendControl(2, []byte("before the promise"))
-		testutil.WaitUntil(t, "the first frame arrives", func() bool { return second.hasFrame("before the promise") })
+		first.SendControl(2, []byte("first"))
+		testutil.WaitUntil(t, "the first frame arrives", func() bool { return second.hasFrame("first") })
 
 		released := make(chan struct{})
 		defer close(released)
@@ -25,7 +24,6 @@ func TestControlFrameOvertakesQueuedFrames(t *testing.T) {
 			<-released
 			return nil
 		})
-		testutil.RequireNoError(t, first.savePromise(controlVersion))
 		testutil.WaitUntil(t, "a control frame arrives", func() bool {
 			first.SendControl(2, []byte("control"))
 			return second.hasFrame("control")

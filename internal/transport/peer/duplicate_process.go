@@ -27,14 +27,8 @@ func (t *Transport) queryProcessAt(address string, clusterID uint64, id raft.Mem
 	return c.remote, c.remote.ClusterID == clusterID && c.remote.MemberID == id
 }
 
-// checkSoleProcess refuses remote if it is an earlier release on a superseded disk,
-// or if another process of its member is connected, and remote is not the one at the member's address.
+// checkSoleProcess refuses remote if another process of its member is connected, and remote is not the one at the member's address.
 func (t *Transport) checkSoleProcess(local, remote hello) error {
-	// An earlier release would save its replacement's verification and keep its witness, and so count after its next start.
-	if remote.ProcessID == 0 && local.Log.LacksCatchUp(remote.MemberID, remote.Log) {
-		return fmt.Errorf("%q runs an earlier release, and its log ends at index %d, before that member's latest catch-up: stop it if it was replaced, or else upgrade it",
-			remote.Name, remote.Log.LastIndex)
-	}
 	l := (*t.links.Load())[remote.MemberID]
 	if l == nil || !slices.ContainsFunc(l.listConnections(), func(c *connection) bool { return c.remote.ProcessID != remote.ProcessID }) {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/raft"
 	"quorate/internal/testutil"
 )
 
@@ -50,27 +49,5 @@ func TestEmptyReplicaDoesNotAdoptIDOfRunningMember(t *testing.T) {
 	identity, err := empty.Discover(ctx, func(reason error) { waitReason = reason; cancel() })
 	if err == nil || !strings.Contains(waitReason.Error(), "already runs as member") {
 		t.Fatalf("discovery returned %+v after waiting for %v, expected it to wait for the running member", identity, waitReason)
-	}
-}
-
-func TestEarlierReleaseOnSupersededDiskIsRefused(t *testing.T) {
-	t.Parallel()
-	nodes, _ := newNodes(t, 1)
-	nodes[0].openTransport(t)
-	for name, test := range map[string]struct {
-		processID, lastIndex, verificationCount uint64
-		expectsRefusal                          bool
-	}{
-		"superseded disk":     {lastIndex: 9, verificationCount: 20, expectsRefusal: true},
-		"current disk":        {lastIndex: 10, verificationCount: 20},
-		"empty disk":          {verificationCount: 20},
-		"incomplete catch-up": {lastIndex: 9, verificationCount: 19},
-		"this release":        {processID: 1, lastIndex: 9, verificationCount: 20},
-	} {
-		local := hello{Log: raft.LogSummary{Verifications: []raft.Verification{{ID: 2, Term: 1, Index: 10, VerificationCount: test.verificationCount}}}}
-		remote := hello{Identity: raft.Identity{MemberID: 2}, ProcessID: test.processID, Log: raft.LogSummary{LastTerm: 1, LastIndex: test.lastIndex}}
-		if err := nodes[0].checkSoleProcess(local, remote); (err != nil) != test.expectsRefusal {
-			t.Errorf("%s: error is %v, expected a refusal: %t", name, err, test.expectsRefusal)
-		}
 	}
 }

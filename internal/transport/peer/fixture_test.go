@@ -63,7 +63,7 @@ func newNodes(t testing.TB, count int) ([]*testNode, raft.Membership) {
 		membership = append(membership, member)
 		nodes = append(nodes, &testNode{listener: listener, member: member, options: Options{
 			Name: member.Name, PeerAddress: member.PeerAddress, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
-			SupportedVersion: 1, SaveIdentity: func(raft.Identity) error { return nil },
+			SupportedVersion: MinClusterVersion + 1, SaveIdentity: func(raft.Identity) error { return nil },
 		}})
 	}
 	return nodes, membership

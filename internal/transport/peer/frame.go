@@ -21,7 +21,7 @@ import (
 //	0: payload length (4 bytes)
 //	4: kind (1 byte)
 //	5: CRC-32C of bytes 0-4 and the payload (4 bytes)
-//	9: CRC-32C of the length (4 bytes), after hellos with SupportsLengthChecksum on a connection for frames
+//	9: CRC-32C of the length (4 bytes), on a connection for frames
 //	9 or 13: payload
 //
 // Without the second checksum, a damaged length makes the reader take all later frames for one payload.
@@ -47,9 +47,9 @@ const (
 	kindRemoved
 	// kindSnapshotReceived acknowledges a complete snapshot.
 	kindSnapshotReceived
-	// kindCompressedData holds the S2 block of a replica's frame. It exists from cluster version 3.
+	// kindCompressedData holds the S2 block of a replica's frame.
 	kindCompressedData
-	// kindSnapshotOffer asks a peer with SupportsSnapshotFetch to dial with purposeSnapshotFetch.
+	// kindSnapshotOffer asks a peer to dial with purposeSnapshotFetch.
 	kindSnapshotOffer
 )
 

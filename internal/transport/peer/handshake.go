@@ -19,8 +19,6 @@ const (
 	// preamble ends with the protocol version.
 	preamble      = "QUORATE-PEER\x01"
 	maxHelloBytes = 1 << 20
-	// controlVersion is the first cluster version whose releases know purposeControl.
-	controlVersion = 3
 )
 
 type purpose string
@@ -49,7 +47,7 @@ func (p purpose) isQuery() bool {
 type hello struct {
 	// Identity has a zero ClusterID while the sender has none. Its Membership is committed.
 	raft.Identity
-	// ProcessID is random, and tells two processes of one member apart. Earlier releases omit it.
+	// ProcessID is random, and tells two processes of one member apart.
 	ProcessID uint64 `json:"processID,omitempty"`
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
@@ -61,9 +59,9 @@ type hello struct {
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
 	HasData       bool            `json:"hasData,omitempty"`
-	// SupportedVersion is the sender's newest cluster version. A release that supports only version 1 omits it.
+	// SupportedVersion is the sender's newest cluster version. Release 0.1 omits it.
 	SupportedVersion uint32 `json:"supportedVersion,omitempty"`
-	// SupportsLengthChecksum selects the frame header after the hellos, if both set it.
+	// Release 0.4 needs these two, which are always true.
 	SupportsLengthChecksum bool `json:"supportsLengthChecksum,omitempty"`
 	SupportsSnapshotFetch  bool `json:"supportsSnapshotFetch,omitempty"`
 
@@ -160,6 +158,9 @@ func (t *Transport) dialPeer(address string, purpose purpose, target raft.Member
 	local.Purpose, local.Target = purpose, target
 	if err = writeHello(c.stream, local); err == nil {
 		c.remote, err = readHello(c.stream)
+	}
+	if err == nil {
+		err = checkRelease(c.remote)
 	}
 	if err == nil && !purpose.isQuery() {
 		err = t.checkResponse(local, c.remote)

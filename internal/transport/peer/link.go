@@ -50,8 +50,6 @@ type link struct {
 	disconnected chan struct{}
 	// snapshotFetches passes the connections that the peer has dialed for a snapshot to the transfer that waits for one.
 	snapshotFetches chan *connection
-	// earlyClose limits closeOutdatedConnections.
-	earlyClose rate.Sometimes
 
 	mutex       sync.Mutex
 	connections [2]*connection
@@ -72,7 +70,6 @@ func newLink(t *Transport, id raft.MemberID, purpose purpose) *link {
 		logger:          t.options.Logger.With("member", fmt.Sprintf("%x", id)),
 		disconnected:    make(chan struct{}, 1),
 		snapshotFetches: make(chan *connection),
-		earlyClose:      rate.Sometimes{Interval: t.options.Timeout},
 	}
 	if t.identity.MemberID < id {
 		l.preferred = directionOutgoing
@@ -129,7 +126,7 @@ func (l *link) maintainConnection() {
 func (l *link) maintainControlConnection() {
 	for t := l.transport; (*t.links.Load())[l.id] == l; {
 		member, isMember := t.findMember(l.id)
-		if isMember && l.active.Load() != nil && l.control.active.Load() == nil && t.GetPromisedVersion() >= controlVersion {
+		if isMember && l.active.Load() != nil && l.control.active.Load() == nil {
 			if err := l.control.connectPeer(member.PeerAddress); err != nil {
 				l.logger.Debug("cannot open the control connection", "error", err)
 			}
@@ -202,7 +199,6 @@ func (l *link) attachConnection(c *connection, direction direction) {
 	if err := c.socket.attachConn(c.ctx, &c.stream); err != nil {
 		c.cancel(err)
 	}
-	l.transport.quarantineIfSuperseded(c)
 	l.transport.disconnectOtherProcesses(l.id, c.remote.ProcessID)
 	l.isDownReportPending.Store(true)
 	l.updateConnections(func() {

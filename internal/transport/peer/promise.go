@@ -91,13 +91,19 @@ func checkSupport(sender hello, version uint32) error {
 // reaches every member that the promising one talks to. It fails if either release cannot keep the promise.
 func (t *Transport) adoptPromise(remote hello) error {
 	local := t.buildHello()
+	if err := checkRelease(remote); err != nil {
+		return err
+	}
 	if local.ClusterID == 0 || remote.ClusterID != local.ClusterID {
 		return nil
 	}
-	if err := errors.Join(checkSupport(remote, local.PromisedVersion), checkSupport(local, remote.PromisedVersion)); err != nil {
+	err := errors.Join(checkFinalized(local, remote),
+		checkSupport(remote, local.PromisedVersion), checkSupport(local, remote.PromisedVersion))
+	if err != nil {
 		return err
 	}
-	return t.savePromise(remote.PromisedVersion)
+	// The peer may send the entry that raises older data to MinClusterVersion.
+	return t.savePromise(max(remote.PromisedVersion, MinClusterVersion))
 }
 
 func (t *Transport) savePromise(version uint32) error {
@@ -106,8 +112,7 @@ func (t *Transport) savePromise(version uint32) error {
 	t.mutex.Lock()
 	identity := t.identity
 	t.mutex.Unlock()
-	// Every release supports version 1.
-	if version <= max(identity.PromisedVersion, 1) {
+	if version <= identity.PromisedVersion {
 		return nil
 	}
 	identity.PromisedVersion = version

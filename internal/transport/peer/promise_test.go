@@ -9,13 +9,13 @@ import (
 )
 
 func TestNoMemberPromisesUnlessEveryDiskWorks(t *testing.T) {
-	const version = 2
+	const version = MinClusterVersion + 1
 	for name, test := range map[string]struct {
-		isFailing       func(identity raft.Identity) bool
-		expectedPromise uint32
+		isFailing      func(identity raft.Identity) bool
+		expectsPromise bool
 	}{
-		"before the command": {func(raft.Identity) bool { return true }, 0},
-		"during the command": {func(identity raft.Identity) bool { return identity.PromisedVersion == version }, version},
+		"before the command": {func(raft.Identity) bool { return true }, false},
+		"during the command": {func(identity raft.Identity) bool { return identity.PromisedVersion == version }, true},
 	} {
 		nodes, membership := newNodes(t, 3)
 		nodes[2].options.SaveIdentity = func(identity raft.Identity) error {
@@ -30,8 +30,8 @@ func TestNoMemberPromisesUnlessEveryDiskWorks(t *testing.T) {
 		}
 		err := nodes[0].CollectPromises(t.Context(), membership, version)
 		promise := nodes[0].GetPromisedVersion()
-		if err == nil || promise != test.expectedPromise || strings.Contains(err.Error(), "no rollback") != (promise == version) {
-			t.Errorf("a disk that fails %s gave the promise %d and the error %v, expected the promise %d", name, promise, err, test.expectedPromise)
+		if err == nil || (promise == version) != test.expectsPromise || strings.Contains(err.Error(), "no rollback") != (promise == version) {
+			t.Errorf("a disk that fails %s gave the promise %d and the error %v, but expectsPromise is %t", name, promise, err, test.expectsPromise)
 		}
 	}
 }

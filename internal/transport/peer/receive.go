@@ -56,7 +56,7 @@ func (t *Transport) Interrupt() { t.receivers.epoll.Interrupt() }
 // receiveUntilClosed offers c to WaitForFrames until it is closed.
 func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 	set := &t.receivers
-	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket, hasLengthChecksum: c.remote.SupportsLengthChecksum}}
+	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket, hasLengthChecksum: true}}
 	set.mutex.Lock()
 	set.lastToken++
 	token := set.lastToken
@@ -84,15 +84,14 @@ func (t *Transport) readFrames(r *receiver) {
 		case err != nil:
 			c.cancel(err)
 		case kind == kindData:
-			t.deliverFrame(r, payload)
+			t.handler.ReceiveFrame(r.from, payload)
 		case kind == kindCompressedData:
 			if payload, err = decompressPayload(payload, maxFrameBytes); err != nil {
 				c.cancel(err)
 			} else {
-				t.deliverFrame(r, payload)
+				t.handler.ReceiveFrame(r.from, payload)
 			}
 		case kind == kindRemoved:
-			// The first release sends no evidence, but refuses the next connection with it.
 			var evidence hello
 			if err = json.Unmarshal(payload, &evidence); err == nil {
 				err = t.checkRemovalNotice(evidence)

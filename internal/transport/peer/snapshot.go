@@ -70,9 +70,6 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if l == nil {
 		return fmt.Errorf("member %x is unknown", to)
 	}
-	if active := l.active.Load(); active != nil && active.isQuarantined.Load() {
-		return errQuarantined
-	}
 	c, err := l.connectForSnapshot()
 	if err != nil {
 		return err
@@ -92,7 +89,7 @@ func (l *link) connectForSnapshot() (*connection, error) {
 	t := l.transport
 	c, err := t.dialPeer(l.getAddress(), purposeSnapshot, l.id)
 	active := l.active.Load()
-	if err == nil || active == nil || !active.remote.SupportsSnapshotFetch {
+	if err == nil || active == nil {
 		return c, err
 	}
 	active.sendFrame(kindSnapshotOffer, nil)

@@ -158,7 +158,7 @@ func (t *Transport) Close() {
 
 // Send writes or copies frame, and never blocks. Without a connection it drops frame.
 func (t *Transport) Send(to raft.MemberID, frame []byte) {
-	if c := t.findActiveConnection(to); c != nil && c.mayCarry(frame) {
+	if c := t.findActiveConnection(to); c != nil {
 		c.sendFrame(kindData, frame)
 	}
 }
