@@ -71,8 +71,10 @@ func (b *Backend) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSum
 	if err := request.Decode(message); err != nil {
 		return write, summary, err
 	}
-	if summary = request.SummarizeOperations(); summary.PutCount+summary.DeleteCount == 0 {
-		return write, summary, nil
+	summary = request.SummarizeOperations()
+	hasWrites := summary.PutCount+summary.DeleteCount > 0
+	if err := request.CheckCompares(hasWrites); err != nil || !hasWrites {
+		return write, summary, err
 	}
 	if summary.PutCount > 0 {
 		if summary.PutCount+summary.DeleteCount > 1 {
