@@ -50,3 +50,38 @@ func TestFirstAnswerOfRestoredClusterEndsBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrelatedClusterIsNeverFollowed(t *testing.T) {
+	w := newWorld(t, 3, 1, "")
+	for _, s := range w.servers {
+		s.status.Header.ClusterID = 2
+		s.status.AncestorIDs = []uint64{3}
+	}
+	w.runFor(time.Minute)
+	if p := w.proxies[0]; p.ClusterID != 1 || p.Active != nil {
+		t.Fatalf("the proxy has cluster %d and the active upstream %v, expected 1 and none", p.ClusterID, p.Active)
+	}
+}
+
+func TestRollbackIsFinalUntilRestore(t *testing.T) {
+	w := newWorld(t, 3, 1, "")
+	p := w.proxies[0]
+	refuseConnection := func() {
+		_ = p.HandleProbe(w.now, p.connectEndpoint(p.endpoints[0]), nil, roundTrip, &RollbackError{ClusterID: 1})
+		w.runFor(time.Minute)
+	}
+	refuseConnection()
+	if p.Active != nil {
+		t.Fatal("the proxy uses the cluster that was rolled back, because its other probes succeed")
+	}
+	for _, s := range w.servers {
+		s.status.Header.ClusterID = 2
+		s.status.AncestorIDs = []uint64{1}
+	}
+	w.runFor(time.Minute)
+	// A late refusal by the former cluster says nothing about its descendant.
+	refuseConnection()
+	if p.ClusterID != 2 || p.Active == nil {
+		t.Fatalf("the proxy has cluster %d and the active upstream %v, expected one of cluster 2", p.ClusterID, p.Active)
+	}
+}

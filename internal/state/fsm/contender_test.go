@@ -272,7 +272,7 @@ func TestContenderThatMovedBeforeFinalizeNeedsChoice(t *testing.T) {
 		replica.requireContenders(expected...)
 		replica.restoreCopy().requireContenders(expected...)
 		replica.applyRequest(&pb.DeleteRangeRequest{Key: []byte("n/4")})
-		isGranted := replica.acquireLock("n", 5).State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED
+		isGranted := replica.acquireLock("n", 4).State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED
 		if isGranted != (choice == AmbiguousAsData) {
 			t.Errorf("with the choice %q, isGranted is %t for a new contender", choice, isGranted)
 		}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/testutil"
+)
+
+func TestRestoreDelayFollowsHolderTTLWithinBounds(t *testing.T) {
+	t.Parallel()
+	for ttlSeconds, expected := range map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 3600: 5 * time.Minute} {
+		machine := newMachineWithLeases(t, 0)
+		requireApplied(t, machine, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
+		requireApplied(t, machine, fsm.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
+		delay := ChooseRestoreDelay(machine)
+		if delay != expected {
+			t.Errorf("the delay for TTL %d is %v, expected %v", ttlSeconds, delay, expected)
+		}
+		if leases := ListLongLeases(machine, delay); (len(leases) == 1) != (ttlSeconds == 3600) {
+			t.Errorf("the long leases for TTL %d are %v, expected only one above %v", ttlSeconds, leases, delay)
+		}
+	}
+}
+
+func TestExportEndsLocksAndReplacesLeaseIDs(t *testing.T) {
+	t.Parallel()
+	source := newMachineWithLeases(t, 1)
+	for _, key := range []string{"job/1", "try-lock"} {
+		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte(key), Lease: 1})
+	}
+	// A start of etcd would create the buckets of users and roles.
+	users, roles := map[string]*auth.User{"user": {Name: "user"}}, map[string]*auth.Role{"role": {Name: "role"}}
+	source.ReplaceAuthState(auth.BuildState(auth.Settings{}, users, roles))
+	path := filepath.Join(t.TempDir(), "etcd.db")
+	revision := testutil.RequireResult(ExportState(t.Context(), source, 100, false, path))(t)
+	store := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), ""))(t).GetStore()
+	tryLock, _, _ := store.GetLatest([]byte("try-lock"))
+	if store.GetSizes().KeyCount != 1 || tryLock.CreateRevision <= 100 || tryLock.ModRevision > revision || tryLock.Lease <= 1 {
+		t.Errorf("the export has %d keys and %+v, expected only that key, with another lease and a revision from 101 to %d",
+			store.GetSizes().KeyCount, tryLock, revision)
+	}
+}
