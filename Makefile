@@ -2,16 +2,22 @@ GOLANGCI_LINT_VERSION := v2.15.0
 PROTOC_GEN_GO_GRPC_VERSION := v1.5.1
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
-# The simulator, the fault suite and the release test have targets of their own.
+# The simulator, the model of locks, the fault suite and the release test have targets of their own.
 # The tests of internal/bench and test/overload offer fixed request rates, so no other package runs beside them.
-QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|overload)(/|$$)|/internal/bench$$')
+QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|lockmodel|fault|release|overload)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
+.PHONY: build check release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
+
+# The checks to run between commits: lint, the unit tests, short simulations, and the end-to-end tests of a replica.
+check: build vet lint lint-python bin/etcd bin/etcdctl bin/etcdutl
+	go test -timeout 4m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
+	go test -timeout 4m ./test/sim -seeds 100
+	go test -timeout 4m -parallel $$(($$(nproc) / 4 + 2)) ./test/e2e ./test/differential
 
 # Static binaries with the deployment files, the manual and the Python package, in dist/.
 release:
@@ -97,7 +103,8 @@ go-proto: bin/protoc-gen-go bin/protoc-gen-go-grpc
 	PATH=$(CURDIR)/bin /usr/bin/protoc --go_out . --go-grpc_out . --go_opt module=quorate --go-grpc_opt module=quorate \
 		$$(git ls-files --cached --others --exclude-standard 'api/*.proto' 'internal/*.proto')
 
-lint: bin/golangci-lint
+lint: bin/golangci-lint go-proto
+	git diff --exit-code '*.pb.go'
 	for module in $(MODULES); do (cd $$module && $(CURDIR)/bin/golangci-lint run) || exit 1; done
 
 vet:

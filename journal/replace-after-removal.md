@@ -9,3 +9,8 @@
 **Change.** The command cannot decide between the two, so it says that the member is a learner, and prints the `member promote` command. The exit code is still 0.
 
 **Test.** `TestReplaceWithoutPredecessorNamesPromotionOfLearner` failed before.
+
+## It still exited with 0
+
+A script that repeated the command went on with two voters. The membership does not record the role of a removed predecessor, so the command cannot know whether to promote: promoting would turn a replaced learner into a voter.
+It now fails, unless `--learner` says that a learner is intended. `TestReplaceWithoutPredecessorFailsWhileReplacementIsLearner` shows it, and the test of a repeated replacement of a learner passes that flag.

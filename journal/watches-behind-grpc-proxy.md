@@ -60,12 +60,26 @@ etcd's Go client, which Kubernetes uses, sends other metadata, and the packages 
 
 **Test.** `TestCompactionResponseWaitsForIdentificationOfGRPCProxy`.
 
+## Several endpoints
+
+Only the server that got the watch of `__lostleader` recognized grpc-proxy. The others answered as etcd does, so a watch joined an ended one and stayed silent.
+
+| Option | Result |
+|---|---|
+| Refuse the watch of `__lostleader`, so that grpc-proxy repeats it on each endpoint in turn | A prototype passed 10 of 10 runs. It costs 10 refused watches a second for ever, and a new connection still races with the next attempt |
+| Recognize each request by its options, the missing `client-api-version` and the user agent `grpc-go/` | Chosen. The earlier objection was that clients in other languages can send the same options; their user agent differs |
+
+The set of connections and the delay of 1 s are gone, with `TestRefusalIsCompactionOnlyOnConnectionOfGRPCProxy` and `TestCompactionResponseWaitsForIdentificationOfGRPCProxy`, which tested them.
+`TestRefusalIsCompactionOnlyForGRPCProxy` and `TestCompactionResponseHasHighestRevisionOnlyForGRPCProxy` require the same responses on a connection's first watch. `TestGRPCProxyIsRecognizedAtEachEndpoint` was the known issue.
+
+**Cost.** A program that calls grpc-go's stubs itself with exactly those options gets a refusal as a compaction with the reason in `cancel_reason`, and the header revision 2^63 - 2. Neither is silent.
+
+**Wrong guess.** I expected that refusing `__lostleader` would make grpc-proxy fail every watch that requires a leader, and wrote a test of its report of a lost leader. The test hung: grpc-proxy 3.7.4 looks for that
+requirement in the outgoing metadata of the incoming call, so it reports a lost leader to no client. `TestWatchBehindGRPCProxyContinuesAfterLossOfLeader` checks that the watch resumes instead.
+
 ## What remains
 
 grpc-proxy still drops the refusals of etcd and of earlier releases (`TestKnownIssueGRPCProxyDropsRefusalOfEtcd`). After their compaction responses, a new watch still joins the ended one, so a package cannot recover by restarting a silent watch.
-
-With several endpoints, only one server sees the watch of `__lostleader` unless auth refuses it. The others answer as etcd does, after a compaction and at a limit of watches (`TestKnownIssueGRPCProxyIsUnrecognizedAtSecondEndpoint`).
-The options of a request alone do not identify grpc-proxy: clients in other languages can send the same.
 
 grpc-proxy also drops progress requests. A tester (a model) that wrote none of the code saw an idle cache report itself current in only a third of its samples (`TestKnownIssueIdleCacheIsNotCurrentBehindGRPCProxy`).
 A sample could instead compare the key count and filter by `min_mod_revision`. That was not implemented: every cache with a stalled watch would scan its prefix each second (7 ms for 100,000 keys, against 2 ms for the present sample, both over JSON).
