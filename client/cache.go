@@ -109,7 +109,7 @@ func (c *Cache) followChanges(ctx context.Context) {
 	defer cancel(nil)
 	for err := error(nil); ; err = c.listKeys(ctx) {
 		if err == nil {
-			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true}
+			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision}
 			w.observedRevision, w.waitsAtWatchLimit = c.revision, true
 			w.handleEvents = func(events []*mvccpb.Event) bool {
 				c.applyEvents(events, w.revision)

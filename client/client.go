@@ -18,7 +18,10 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+
+	"quorate/api/coordinationpb"
 )
 
 // DefaultTTL is the default of Config.TTL.
@@ -28,7 +31,8 @@ const DefaultTTL = 10 * time.Second
 var (
 	// ErrLocked means that every requested lock has another holder.
 	ErrLocked = errors.New("the lock is held")
-	// ErrLockLost means that the lock's key was deleted or has left its lease, or that the lock no longer excludes try-locks. A transaction that returns it wrote nothing.
+	// ErrLockLost means that the lock was broken, or that its key was deleted or has left its lease.
+	// A transaction that returns it wrote nothing.
 	ErrLockLost = errors.New("the lock key was deleted")
 	// ErrLeaseUnconfirmed means that a lease may expire soon, so whatever depends on it must stop.
 	ErrLeaseUnconfirmed = errors.New("no lease renewal was acknowledged in time")
@@ -72,19 +76,26 @@ type Client struct {
 	// KV retries a read until its context ends, and a write only if it was certainly not applied.
 	clientv3.KV
 
-	connection *connection
-	rawKV      etcdserverpb.KVClient
-	ttlSeconds int64
-	owner      string
+	connection   *connection
+	rawKV        etcdserverpb.KVClient
+	coordination coordinationpb.CoordinationClient
+	renewer      renewer
+	ttlSeconds   int64
+	owner        string
+	// deadlineChecks starts enforceDeadlines with the first session.
+	deadlineChecks sync.Once
+	// waiterProbes limits the probes of the main connection to those that one lease causes.
+	waiterProbes rate.Sometimes
 	// retrySlots has the capacity maxRetryCount. retrySucceeded is closed and replaced when a rejected lease is renewed.
 	retrySlots     chan struct{}
 	retrySucceeded atomic.Pointer[chan struct{}]
 
+	// mutex also guards the mutable state of all sessions and locks. It is never held during a call.
 	mutex sync.Mutex
 	// sessions is nil after Close.
 	sessions map[*Session]struct{}
-	// idleSessions have no keys and no unanswered writes. Locks reuse them.
-	idleSessions map[*Session]struct{}
+	leases   leasePool
+	watcher  contenderWatcher
 }
 
 // New returns a Client, which connects at its first request. The caller must close it.
@@ -106,9 +117,13 @@ func New(config Config) (*Client, error) {
 		ttlSeconds:   int64((cmp.Or(config.TTL, DefaultTTL)-1)/time.Second) + 1,
 		owner:        cmp.Or(config.Owner, fmt.Sprintf("%s pid %d", hostName, os.Getpid())),
 		sessions:     map[*Session]struct{}{},
-		idleSessions: map[*Session]struct{}{},
+		leases:       leasePool{usageByName: map[string]*slotUsage{}},
+		coordination: coordinationpb.NewCoordinationClient(connection),
+		renewer:      renewer{connection: connection},
 		retrySlots:   make(chan struct{}, maxRetryCount),
 	}
+	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
+	c.waiterProbes.Interval = c.scaleTTL(retryFraction)
 	c.retrySucceeded.Store(new(make(chan struct{})))
 	return c, nil
 }
@@ -137,6 +152,11 @@ func (c *Client) Close() error {
 	c.mutex.Unlock()
 	defer c.connection.cancel(ErrClosed)
 	return closers.Wait()
+}
+
+// scaleTTL returns a fraction of the requested TTL. That of a lease can be longer.
+func (c *Client) scaleTTL(fraction float64) time.Duration {
+	return time.Duration(fraction * float64(c.ttlSeconds) * float64(time.Second))
 }
 
 // sleepUnlessDone returns false if ctx ends before duration has passed.

@@ -40,6 +40,7 @@ type connection struct {
 	// ctx ends when the client is closed.
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
+	addresses []string
 	selector  *selector
 	login     *etcdserverpb.AuthenticateRequest
 	loginSlot *semaphore.Weighted
@@ -72,6 +73,7 @@ func newConnection(config Config) (*connection, error) {
 	}
 	c := &connection{login: &etcdserverpb.AuthenticateRequest{Name: config.Username, Password: config.Password}, loginSlot: semaphore.NewWeighted(1)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.addresses = addresses
 	c.selector = startSelector(c.ctx, addresses, buildCredentials)
 	return c, nil
 }
@@ -236,4 +238,13 @@ func (c *connection) fetchToken(ctx context.Context, l *link) (*string, error) {
 	token := response.GetToken()
 	l.cluster.token.Store(&token)
 	return &token, nil
+}
+
+// isLoginSkipped takes the context of an attempt, and reports whether it lacks a token although a user is configured.
+func (c *connection) isLoginSkipped(ctx context.Context) bool {
+	if c.login.Name == "" {
+		return false
+	}
+	callMetadata, _ := metadata.FromOutgoingContext(ctx)
+	return len(callMetadata.Get(rpctypes.TokenFieldNameGRPC)) == 0
 }

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/service/lock/layout"
+	"quorate/api/coordinationpb"
 )
 
 // Leader describes the leader of an election.
@@ -20,10 +20,37 @@ func (c *Client) Campaign(ctx context.Context, name, value string) (*Lock, error
 	return c.acquireLock(ctx, name, value, true)
 }
 
-// Proclaim replaces the leader's value. Its errors are those of Commit.
+// Proclaim replaces the leader's value. It returns ErrLockLost if the lock is broken, and otherwise Commit's errors.
 func (l *Lock) Proclaim(ctx context.Context, value string) error {
-	_, err := l.Commit(ctx, clientv3.OpPut(l.Key, value, clientv3.WithIgnoreLease()))
-	return err
+	for {
+		s := l.session.Load()
+		err := s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+			_, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
+				Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
+			})
+			return err
+		})
+		isLost := hasReason(err, coordinationpb.Failure_REASON_CONTENDER_LOST) ||
+			hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED)
+		if !isLost || errors.Is(err, ErrOutcomeUnknown) {
+			return rpctypes.Error(err)
+		}
+		if err := l.recordRejection(s); err != nil {
+			return err
+		}
+	}
+}
+
+// recordRejection follows a command that did not find the lock on the lease of s. It returns nil if GetLease moved it.
+func (l *Lock) recordRejection(s *Session) error {
+	l.transferMutex.Lock()
+	defer l.transferMutex.Unlock()
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
+	if l.session.Load() != s {
+		return nil
+	}
+	return l.recordLossLocked(lossError("the lock was broken, or its key was deleted or has left its lease"))
 }
 
 // GetLeader returns the first candidate of the election name, or ErrNoLeader if there is none or it still waits.
@@ -31,12 +58,24 @@ func (c *Client) GetLeader(ctx context.Context, name string) (Leader, error) {
 	if name == "" {
 		return Leader{}, errEmptyName
 	}
-	holder, _, err := layout.Name(name).FindHolder(ctx, c.rawKV)
-	if err != nil {
-		return Leader{}, rpctypes.Error(err)
+	// A try-lock, which is no candidate, can precede the first one.
+	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Limit: 1}
+	for {
+		response, err := c.coordination.ListContenders(ctx, request)
+		if err != nil {
+			return Leader{}, rpctypes.Error(err)
+		}
+		for _, first := range response.Contenders {
+			if first.State == coordinationpb.ContenderState_CONTENDER_STATE_WAITING {
+				return Leader{}, ErrNoLeader
+			}
+			if first.Form != coordinationpb.ContenderForm_CONTENDER_FORM_TRY_LOCK {
+				return Leader{Key: string(first.Key), Value: string(first.Value), Token: first.Token}, nil
+			}
+		}
+		if len(response.NextPageToken) == 0 {
+			return Leader{}, ErrNoLeader
+		}
+		request.PageToken = response.NextPageToken
 	}
-	if holder == nil {
-		return Leader{}, ErrNoLeader
-	}
-	return Leader{Key: string(holder.Key), Value: string(holder.Value), Token: holder.CreateRevision}, nil
 }

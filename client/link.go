@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,9 +46,6 @@ type link struct {
 	// restartedCallCount counts the calls that the client has already canceled once by leaving a link. On a narrow network, probes
 	// wait behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
 	restartedCallCount atomic.Int64
-
-	streamMutex   sync.Mutex
-	sharedStreams map[streamKey]*sharedStream
 }
 
 func newLink(address string, security credentials.TransportCredentials) (*link, error) {
@@ -64,7 +60,7 @@ func newLink(address string, security credentials.TransportCredentials) (*link, 
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}
-	return &link{address: address, channel: channel, sharedStreams: map[streamKey]*sharedStream{}}, nil
+	return &link{address: address, channel: channel}, nil
 }
 
 func isUnixSocket(address string) bool { return strings.HasPrefix(address, "unix:") }

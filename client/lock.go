@@ -3,53 +3,79 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/service/lock/layout"
 )
 
 const (
-	// namesPerRead keeps a search for free locks within etcd's 128 operations per transaction.
+	// namesPerRead keeps a read of many locks within the 128 operations of a transaction.
 	namesPerRead = 32
 	// maxPollDelay bounds the interval between the searches of LockAny.
 	maxPollDelay = time.Second
 )
 
+// lockState changes only in this order, and may skip states.
+type lockState int
+
+const (
+	lockWaiting lockState = iota
+	// lockGranted means that the cluster has granted the lock, but the call has not returned it.
+	lockGranted
+	// lockHeld lasts beyond the end of the lock's context, while the caller's work may still run.
+	lockHeld
+	lockReleasing
+)
+
 // Lock is a held lock. It excludes etcd's queued locks (the key NAME/<lease>) and try-locks (the key NAME).
-//
-// Each Lock has a lease to itself. If one of its writes gets no answer, that lease is revoked
-// instead of reused, so the write cannot take a lock later, however long it is delayed.
+// The locks of a Client share a lease, but each has a deadline of its own.
 type Lock struct {
 	// Name is the name that was requested, and Key the holder's key under it.
 	Name, Key string
 	// Token is the fencing token: the create revision of Key. It grows from each holder to the next.
 	Token int64
 
-	session *Session
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	// guardRevision is the create revision of the key Name, up to which no try-lock was granted since Token. It is 0 before the grant.
-	guardRevision atomic.Int64
-	// leaseState is one of the constants below. It changes only from leaseReusable.
-	leaseState  atomic.Int32
-	releaseOnce sync.Once
-	releaseErr  error
-}
+	client *Client
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	slot   *leaseSlot
+	// isLoginSkipped means that Acquire was sent without the configured user, because auth was disabled.
+	isLoginSkipped bool
+	// sharedSession has the lease of Acquire, which Key names. session has the lease that Key is known to have.
+	sharedSession *Session
+	session       atomic.Pointer[Session]
+	// confirmedTime is the readClock send time of the last renewal at which the lock was intact and unmarked.
+	// Neither an expiry nor a mark releases the lock within a TTL of it.
+	confirmedTime atomic.Int64
+	// granted is closed at lockGranted. released is closed after releaseErr is set.
+	granted, released chan struct{}
+	releaseErr        error
+	unlockOnce        sync.Once
+	unlockErr         error
+	// ownSession is nil, or has the lease of GetLease. Its writer holds transferMutex and the client's mutex.
+	ownSession    *Session
+	transferMutex sync.Mutex
 
-const (
-	leaseReusable int32 = iota
-	// leaseNeedsRevocation means that the lease may have, or may still get, keys besides Key, its wait marker and the guard.
-	leaseNeedsRevocation
-	// leaseReused means that a later lock may have the lease.
-	leaseReused
-)
+	// The client's mutex guards the remaining fields, and Token until the lock is held.
+	state lockState
+	// verifiedRevision is a revision at which the lock was intact and unmarked. state reflects all changes up to it.
+	verifiedRevision int64
+	// watchID is 0 before the first watch, which watchTimer starts if it is not nil.
+	watchID    int64
+	watchTimer *time.Timer
+	// isAcquireUnanswered means that the lock may have a contender although Token is 0.
+	isAcquireUnanswered  bool
+	isKeyDeleted         bool
+	isRevocationDeferred bool
+}
 
 // Lock waits for the lock name, in order of arrival. ctx limits only the wait. After an error, the lock is not held.
 func (c *Client) Lock(ctx context.Context, name string) (*Lock, error) {
@@ -58,7 +84,7 @@ func (c *Client) Lock(ctx context.Context, name string) (*Lock, error) {
 
 // TryLock returns ErrLocked instead of waiting.
 func (c *Client) TryLock(ctx context.Context, name string) (*Lock, error) {
-	return c.TryLockAny(ctx, name)
+	return c.acquireLock(ctx, name, c.owner, false)
 }
 
 // TryLockAny takes a random one of the free locks among names, or returns ErrLocked. A held lock costs no write.
@@ -114,124 +140,39 @@ func (c *Client) tryFreeLocks(ctx context.Context, names []string) (*Lock, error
 	return nil, ErrLocked
 }
 
-// Context returns a context for the work that the lock protects. It ends like that of a Session,
-// before the lease can expire, and with the cause ErrLockLost soon after the lock is broken.
-// Unless it is broken, the lock stays held until Unlock or until its lease can expire, so that the work has time to stop.
-func (l *Lock) Context() context.Context { return sessionContext{l.ctx, l.session} }
+// Context returns a context for the work that the lock protects. It ends like that of a Session, 30% of the TTL before
+// the lock can expire, and with the cause ErrLockLost soon after the lock is broken. Unless its key is deleted, the
+// lock stays held until Unlock or the end of GetRemainingTTL, so that the work has time to stop.
+func (l *Lock) Context() context.Context { return deadlineContext{l.ctx, l} }
 
 // GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
-func (l *Lock) GetTTL() time.Duration { return l.session.GetTTL() }
+func (l *Lock) GetTTL() time.Duration { return l.session.Load().GetTTL() }
 
-// GetRemainingTTL returns the time until the lock's lease can expire.
-func (l *Lock) GetRemainingTTL() time.Duration { return l.session.GetRemainingTTL() }
+// GetRemainingTTL returns the time until the lock can expire. It does not rise after the lock is broken.
+func (l *Lock) GetRemainingTTL() time.Duration { return l.getTimeUntil(1) }
 
-// GetLease returns a lease for keys that must end with the lock. After Unlock, that lease does not exist.
-func (l *Lock) GetLease() clientv3.LeaseID {
-	if l.forbidLeaseReuse(); l.leaseState.Load() == leaseReused {
-		// Servers choose only positive IDs.
-		return -l.session.GetLease()
-	}
-	return l.session.GetLease()
-}
-
-// DeferRevocation keeps the Client from revoking the lease before Unlock, unless the lock is broken. It is for
-// a caller that renews the lease itself if its work outlasts Context, and must precede the end of Context.
-func (l *Lock) DeferRevocation() {
-	if l.forbidLeaseReuse(); l.leaseState.Load() != leaseReused {
-		l.session.isRevocationDeferred.Store(true)
-	}
-}
-
-func (l *Lock) forbidLeaseReuse() { l.leaseState.CompareAndSwap(leaseReusable, leaseNeedsRevocation) }
-
-// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or ErrClusterChanged.
-// After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
+// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or
+// ErrClusterChanged. After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
 // Without operations, it is a linearizable read that proves that the lock has been held since its grant.
 func (l *Lock) Commit(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	for ctx = l.session.cluster.bindContext(ctx); ; {
-		guardRevision := l.guardRevision.Load()
-		response, err := l.session.client.Txn(ctx).If(l.compareKeys(guardRevision)...).Then(operations...).Else(clientv3.OpGet(l.Key)).Commit()
-		if err != nil || response.Succeeded {
-			return response, err
-		}
-		if getKeyValue(response.Responses[0]).GetCreateRevision() != l.Token {
-			return nil, l.markLost(ErrLockLost)
-		}
-		if err := l.waitForNextGuard(ctx, guardRevision); err != nil {
-			return nil, err
-		}
+	ctx = l.sharedSession.cluster.bindContext(ctx)
+	response, err := l.client.Txn(ctx).If(l.compareToken()).Then(operations...).Commit()
+	if err != nil || response.Succeeded {
+		return response, err
 	}
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
+	return nil, l.recordDeletionLocked()
 }
 
-// Unlock ends the context and releases the lock, so call it only when the work has stopped.
-// After an error, the lock is released when its lease expires. Further calls return the same result.
-func (l *Lock) Unlock() error {
-	l.cancel(ErrClosed)
-	l.releaseOnce.Do(func() {
-		if l.leaseState.Load() == leaseReusable && l.deleteKeys() && l.leaseState.CompareAndSwap(leaseReusable, leaseReused) {
-			l.session.lock.Store(nil)
-			l.session.client.addIdleSession(l.session)
-		} else {
-			l.releaseErr = l.session.Close()
-		}
-	})
-	return l.releaseErr
+func (l *Lock) compareToken() clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(l.Key), "=", l.Token)
 }
 
-// deleteKeys is conditional on Token, so a delayed copy cannot affect a later lock with the same lease.
-// It returns false if a key may remain, or if Key was gone, as it is after the end of the lease.
-func (l *Lock) deleteKeys() bool {
-	ctx, cancel := context.WithTimeout(l.session.ctx, releaseTimeout)
-	defer cancel()
-	// The holder may have replaced the guard by data of its own.
-	isGuard := []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(l.Name), "=", l.session.leaseID)}
-	deletions := []clientv3.Op{
-		clientv3.OpDelete(l.Key), clientv3.OpDelete(l.Key + layout.WaitMarkerSuffix), clientv3.OpTxn(isGuard, []clientv3.Op{clientv3.OpDelete(l.Name)}, nil),
+// getKeyValue returns the first key of a range operation's response, or nil.
+func getKeyValue(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
+	if keyValues := response.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+		return keyValues[0]
 	}
-	response, _, err := l.session.client.repeatTransaction(ctx, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, l.Token)}, deletions, nil))
-	return err == nil && response.Responses[0].GetResponseTxn().GetSucceeded()
-}
-
-// newDeletion returns an operation that deletes key if its create revision is Token and conditions hold.
-func (l *Lock) newDeletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
-	return clientv3.OpTxn(append(conditions, compareCreateRevision(key, l.Token)), []clientv3.Op{clientv3.OpDelete(key)}, nil)
-}
-
-// deletePermanentKey follows the end of the lease. A put without a lease has made Key permanent if it still exists without one.
-func (l *Lock) deletePermanentKey(ctx context.Context) error {
-	isPermanent := clientv3.Compare(clientv3.LeaseValue(l.Key), "=", clientv3.NoLease)
-	response, err := l.session.client.Txn(ctx).If(compareCreateRevision(l.Key, l.Token), isPermanent).Commit()
-	if err == nil && response.Succeeded {
-		_, _, err = l.session.client.repeatTransaction(ctx, l.newDeletion(l.Key, isPermanent))
-	}
-	return err
-}
-
-// lossError is an ErrLockLost with another reason.
-type lossError string
-
-func (e lossError) Error() string { return string(e) }
-
-func (lossError) Unwrap() error { return ErrLockLost }
-
-// stopWork ends a lock that has no other known holder, so its work gets the rest of the TTL to stop.
-func (l *Lock) stopWork(cause error) {
-	if l.forbidLeaseReuse(); l.leaseState.Load() != leaseReused {
-		l.session.cancel(fmt.Errorf("%q: %w", l.Key, cause))
-	}
-}
-
-// markLost ends a lock that no longer excludes other holders, and so releases it at once. cause wraps ErrLockLost.
-func (l *Lock) markLost(cause error) error {
-	// A paused process may learn that its key is gone before its timer reports why.
-	l.session.checkDeadline()
-	err := fmt.Errorf("%q: %w", l.Key, cause)
-	l.forbidLeaseReuse()
-	l.cancel(err)
-	go l.Unlock()
-	return err
-}
-
-func compareCreateRevision(key string, createRevision int64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.CreateRevision(key), "=", createRevision)
+	return nil
 }

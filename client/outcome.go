@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
 )
 
@@ -47,7 +48,7 @@ func isDefinite(err error) bool {
 
 func isRepeatable(request any) bool {
 	switch request := request.(type) {
-	case *etcdserverpb.RangeRequest:
+	case *etcdserverpb.RangeRequest, *coordinationpb.ListContendersRequest, *coordinationpb.RaiseEpochRequest:
 		return true
 	case *etcdserverpb.LeaseGrantRequest:
 		// The lease of an unanswered attempt has no keys, and expires.

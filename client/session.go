@@ -4,35 +4,52 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
+	"golang.org/x/sync/semaphore"
 )
 
-// A session's schedule, as fractions of the TTL since it sent the last acknowledged grant or renewal.
+// The schedule of a session or a lock, as fractions of the TTL since the send time of its last confirmed renewal.
 const (
 	renewFraction = 0.2
 	// grantFraction is the latest time at which a lock is reported as acquired.
 	grantFraction = 0.4
-	// stopFraction is when the session ends. The rest of the TTL is for its work to stop.
+	// stopFraction is when the context ends. The rest of the TTL is for its work to stop.
 	stopFraction = 0.7
 	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
 	pollFraction = 0.02
-	// retryFraction is the period of the renewals of a rejected lease.
+	// retryFraction is the interval between the hedged attempts of a late renewal, and between rejected calls.
 	retryFraction = 0.1
 )
 
-// maxRetryCount limits a client's concurrent renewals of rejected leases, which would otherwise delay those of permitted ones.
+// maxRetryCount limits a client's concurrent renewals of rejected leases, which would delay those of permitted ones.
 const maxRetryCount = 64
 
-// releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
+// releaseTimeout bounds the wait of Close and Unlock. The release continues until the Client is closed.
 const releaseTimeout = 5 * time.Second
 
-// Session is a lease that is renewed until Close. Keys that are written with clientv3.WithLease(session.GetLease()) end with it.
+// leaseState says what a session's lease is used for.
+type leaseState int
+
+const (
+	// leaseExclusive belongs to a caller of NewSession or to one lock, which closes it.
+	leaseExclusive leaseState = iota
+	// leaseShared takes new locks.
+	leaseShared
+	// leaseRetired takes no new lock, and is renewed until its last one is released.
+	leaseRetired
+	// leaseAbandoned has no keys and no unanswered command, so it expires without a revocation.
+	leaseAbandoned
+)
+
+// Session is a lease that is renewed until Close.
+// Keys that are written with clientv3.WithLease(session.GetLease()) end with it.
 type Session struct {
 	client  *Client
 	cluster *cluster
@@ -47,28 +64,36 @@ type Session struct {
 	release    context.CancelFunc
 	// isRevocationDeferred makes the revocation wait for releaseCtx beyond the TTL.
 	isRevocationDeferred atomic.Bool
-	// renewals is nil or open. It, needsOwnStream and isRejected belong to the goroutine of maintainLease.
-	renewals *subscription
-	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
-	needsOwnStream bool
-	// isRejected is set if the latest renewal was rejected on its own stream.
-	isRejected bool
-	// lock is nil, or the lock whose key was created with the lease.
-	lock atomic.Pointer[Lock]
-	// finished is closed after revokeErr is set.
-	finished  chan struct{}
-	revokeErr error
+	// finishedCtx ends after revokeErr is set.
+	finishedCtx context.Context
+	finish      context.CancelFunc
+	revokeErr   error
+
+	// epoch is that of the next command. It exceeds that of every command whose outcome is unknown.
+	epoch atomic.Uint64
+	// raisedEpoch is the last epoch for which RaiseEpoch has succeeded. epochSlot guards it.
+	raisedEpoch uint64
+	epochSlot   *semaphore.Weighted
+
+	// The client's mutex guards the remaining fields.
+	state leaseState
+	// locks are those that have a key with this lease, or may get one. keyBytes is the size of those keys.
+	locks        map[*Lock]struct{}
+	keyBytes     int
+	verification verificationState
 }
 
 // NewSession grants a lease of Config.TTL. ctx limits only this call.
 func (c *Client) NewSession(ctx context.Context) (*Session, error) {
-	s := &Session{client: c, finished: make(chan struct{})}
+	s := &Session{client: c, locks: map[*Lock]struct{}{}, epochSlot: semaphore.NewWeighted(1)}
+	s.epoch.Store(1)
 	// The lease of an unanswered attempt has no keys, and expires.
 	err := c.connection.sendRequest(ctx, true, func(ctx context.Context, l *link) error {
 		s.cluster = l.cluster
 		s.renewalSendTime.Store(int64(readClock()))
 		response, err := etcdserverpb.NewLeaseClient(l).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
-		s.leaseID, s.ttl = response.GetID(), time.Duration(response.GetTTL())*time.Second
+		s.leaseID = response.GetID()
+		s.ttl = time.Duration(response.GetTTL()) * time.Second
 		return err
 	})
 	if err != nil {
@@ -82,12 +107,9 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 	c.sessions[s] = struct{}{}
 	s.ctx, s.cancel = context.WithCancelCause(s.cluster.ctx)
 	s.releaseCtx, s.release = context.WithCancel(s.cluster.ctx)
+	s.finishedCtx, s.finish = context.WithCancel(s.cluster.bindContext(context.Background()))
 	go s.maintainLease()
-	go func() {
-		for sleepUnlessDone(s.ctx, min(s.scaleTTL(pollFraction), s.getTimeUntil(stopFraction))) {
-			s.checkDeadline()
-		}
-	}()
+	c.deadlineChecks.Do(func() { go c.enforceDeadlines() })
 	return s, nil
 }
 
@@ -97,7 +119,7 @@ func (s *Session) GetLease() clientv3.LeaseID { return clientv3.LeaseID(s.leaseI
 // Context returns a context that ends 30% of the TTL before the lease can expire.
 // context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded, ErrClusterChanged or ErrClosed.
 // The lease is not revoked during those 30%, except by Close.
-func (s *Session) Context() context.Context { return sessionContext{s.ctx, s} }
+func (s *Session) Context() context.Context { return deadlineContext{s.ctx, s} }
 
 // GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
 func (s *Session) GetTTL() time.Duration { return s.ttl }
@@ -105,36 +127,44 @@ func (s *Session) GetTTL() time.Duration { return s.ttl }
 // GetRemainingTTL returns the time until the lease can expire, counted from when its last acknowledged renewal was sent.
 func (s *Session) GetRemainingTTL() time.Duration { return s.getTimeUntil(1) }
 
-// Close ends the context and revokes the lease, so call it only when the work has stopped. After an error, the lease expires by itself.
+// Close ends the context and revokes the lease, so call it only when the work has stopped.
+// After an error, the lease expires by itself.
 func (s *Session) Close() error {
-	s.cancel(ErrClosed)
+	s.endSession(ErrClosed)
 	s.release()
 	err := context.DeadlineExceeded
 	select {
-	case <-s.finished:
-		if err = s.revokeErr; err == nil {
-			return nil
+	case <-s.finishedCtx.Done():
+		err = s.revokeErr
+	case <-time.After(s.getReleaseTimeout()):
+	}
+	if err != nil {
+		return fmt.Errorf("revoke lease %x, which expires within %v: %w", s.leaseID, s.ttl, err)
+	}
+	return nil
+}
+
+func (s *Session) getReleaseTimeout() time.Duration {
+	return min(releaseTimeout, max(s.GetRemainingTTL(), maxRetryDelay))
+}
+
+// endSession ends the contexts of the session and its locks, and so its renewals.
+func (s *Session) endSession(cause error) {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.endSessionLocked(cause)
+}
+
+func (s *Session) endSessionLocked(cause error) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	for l := range s.locks {
+		if l.session.Load() == s {
+			l.cancel(cause)
 		}
-	case <-time.After(min(releaseTimeout, max(s.GetRemainingTTL(), maxRetryDelay))):
 	}
-	return fmt.Errorf("revoke lease %x, which expires within %v: %w", s.leaseID, s.ttl, err)
-}
-
-// sessionContext checks the deadline in Err, so that a process that was paused need not wait for a timer to learn of it.
-type sessionContext struct {
-	context.Context
-	session *Session
-}
-
-func (c sessionContext) Err() error {
-	c.session.checkDeadline()
-	return c.Context.Err()
-}
-
-func (s *Session) checkDeadline() {
-	if s.getTimeUntil(stopFraction) <= 0 {
-		s.cancel(ErrLeaseUnconfirmed)
-	}
+	s.cancel(cause)
 }
 
 func (s *Session) scaleTTL(fraction float64) time.Duration {
@@ -148,19 +178,16 @@ func (s *Session) getTimeUntil(ttlFraction float64) time.Duration {
 // maintainLease renews the lease until the session ends, and revokes it once the session's work must have stopped.
 func (s *Session) maintainLease() {
 	c := s.client
-	for sleepUnlessDone(s.ctx, max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))) {
-		switch {
-		case c.removeIdleSession(s):
-			// The lease has no keys, so it needs no revocation.
-			s.cancel(ErrLeaseEnded)
-		case s.isRejected:
-			s.retryRejectedRenewal()
-		default:
-			// After any error, the loop tries again until the deadline.
-			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
+	delay := s.getTimeUntil(renewFraction)
+	for isRejected := false; sleepUnlessDone(s.ctx, delay) && !s.abandonIdleLease(); {
+		if isRejected {
+			isRejected = !s.retryRejectedRenewal()
+		} else {
+			isRejected = !s.sendRenewal()
 		}
-		if s.isRejected {
-			sleepUnlessDone(s.ctx, s.scaleTTL(retryFraction-pollFraction))
+		delay = max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))
+		if isRejected {
+			delay = s.scaleTTL(retryFraction)
 		}
 	}
 	// In another cluster, the same ID may be another client's lease.
@@ -170,75 +197,83 @@ func (s *Session) maintainLease() {
 	s.release()
 	c.mutex.Lock()
 	delete(c.sessions, s)
-	delete(c.idleSessions, s)
 	c.mutex.Unlock()
-	close(s.finished)
+	s.finish()
 }
 
-// retryRejectedRenewal waits for one of maxRetryCount slots, or until another rejected lease is renewed, which suggests a restored permission.
-func (s *Session) retryRejectedRenewal() {
+// abandonIdleLease ends a session for locks that has none.
+func (s *Session) abandonIdleLease() (isAbandoned bool) {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	if s.state == leaseExclusive || len(s.locks) > 0 {
+		return false
+	}
+	s.state = leaseAbandoned
+	s.cancel(ErrLeaseEnded)
+	return true
+}
+
+// retryRejectedRenewal waits for one of maxRetryCount slots, or until another rejected lease is renewed,
+// which suggests a restored permission.
+func (s *Session) retryRejectedRenewal() (isRenewed bool) {
 	c := s.client
 	select {
 	case c.retrySlots <- struct{}{}:
 		defer func() { <-c.retrySlots }()
 	case <-*c.retrySucceeded.Load():
 	case <-s.ctx.Done():
-		return
+		return false
 	}
-	if c.connection.sendRequest(s.ctx, true, s.sendRenewal) == nil && s.ctx.Err() == nil {
-		close(*c.retrySucceeded.Swap(new(make(chan struct{}))))
+	if !s.sendRenewal() {
+		return false
 	}
+	close(*c.retrySucceeded.Swap(new(make(chan struct{}))))
+	return true
 }
 
-func (s *Session) releaseKeys(ctx context.Context) (err error) {
+func (s *Session) sendRenewal() (isRenewed bool) {
+	answer := s.client.renewer.renewLease(s, s.scaleTTL(retryFraction))
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.checkDeadlinesLocked()
+	switch {
+	case errors.Is(answer.err, ErrUnsupportedServer):
+		s.endSessionLocked(answer.err)
+	case answer.err != nil:
+		// A lease with a key that the user may no longer write would also reject the commands of new locks.
+		s.retireLeaseLocked()
+	case answer.response.TtlSeconds <= 0:
+		s.endSessionLocked(ErrLeaseEnded)
+	default:
+		s.renewalSendTime.Store(int64(answer.sendTime))
+		s.extendLocksLocked(answer.sendTime, answer.response.LossRevision)
+		return true
+	}
+	return false
+}
+
+// releaseKeys also revokes a lease that a renewal has reported as ended, because an unrenewable one still has its keys.
+func (s *Session) releaseKeys(ctx context.Context) error {
+	c := s.client
+	c.mutex.Lock()
+	state := s.state
+	c.mutex.Unlock()
+	if state == leaseAbandoned {
+		return nil
+	}
 	if s.isRevocationDeferred.Load() {
 		<-s.releaseCtx.Done()
 	}
-	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
-		sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
-		err = s.client.connection.sendRequest(ctx, true, s.sendRevocation)
-	}
-	if lock := s.lock.Load(); lock != nil && err == nil {
-		return lock.deletePermanentKey(ctx)
-	}
-	return err
-}
-
-// sendRenewal keeps its stream open. At a server's limit of streams per connection, a new one would wait behind all other calls.
-func (s *Session) sendRenewal(ctx context.Context, l *link) error {
-	if s.needsOwnStream {
-		err := s.sendUnaryRenewal(ctx, l)
-		s.isRejected = err != nil && isDefinite(err)
-		s.needsOwnStream = s.isRejected || err != nil && l.ctx.Err() != nil
+	sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
+	if err := c.connection.sendRequest(ctx, true, s.sendRevocation); err != nil {
 		return err
 	}
-	key := streamKey{method: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName}
-	callMetadata, _ := metadata.FromOutgoingContext(ctx)
-	previous := s.renewals
-	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
-		previous.cancel()
-	}
-	sendTime := readClock()
-	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
-	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
-	s.needsOwnStream = err != nil && !isTransient(err)
-	switch s.checkDeadline(); {
-	case err != nil:
-	case response.TTL <= 0:
-		s.cancel(ErrLeaseEnded)
-	default:
-		s.recordRenewal(sendTime)
-	}
-	return err
-}
-
-func (s *Session) recordRenewal(sendTime time.Duration) {
-	s.checkDeadline()
-	for {
-		if previous := s.renewalSendTime.Load(); s.renewalSendTime.CompareAndSwap(previous, max(previous, int64(sendTime))) {
-			return
-		}
-	}
+	c.mutex.Lock()
+	locks := slices.DeleteFunc(slices.Collect(maps.Keys(s.locks)), func(l *Lock) bool {
+		return l.Token == 0 || l.isKeyDeleted || l.session.Load() != s
+	})
+	c.mutex.Unlock()
+	return c.deletePermanentKeys(ctx, locks)
 }
 
 func (s *Session) sendRevocation(ctx context.Context, l *link) error {
@@ -247,50 +282,4 @@ func (s *Session) sendRevocation(ctx context.Context, l *link) error {
 		return nil
 	}
 	return err
-}
-
-// takeSession returns a session that no lock uses.
-func (c *Client) takeSession(ctx context.Context) (*Session, error) {
-	c.mutex.Lock()
-	for session := range c.idleSessions {
-		delete(c.idleSessions, session)
-		if session.Context().Err() == nil {
-			c.mutex.Unlock()
-			return session, nil
-		}
-	}
-	c.mutex.Unlock()
-	return c.NewSession(ctx)
-}
-
-func (c *Client) addIdleSession(session *Session) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.idleSessions[session] = struct{}{}
-}
-
-func (c *Client) removeIdleSession(session *Session) (wasIdle bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, wasIdle = c.idleSessions[session]
-	delete(c.idleSessions, session)
-	return wasIdle
-}
-
-func (s *Session) sendUnaryRenewal(ctx context.Context, l *link) error {
-	ctx, cancel := joinContexts(ctx, l.ctx)
-	defer cancel(nil)
-	sendTime := readClock()
-	request := &etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID}
-	response := &etcdserverpb.LeaseKeepAliveResponse{}
-	if err := l.Invoke(ctx, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, request, response); err != nil {
-		return err
-	}
-	s.checkDeadline()
-	if response.TTL <= 0 {
-		s.cancel(ErrLeaseEnded)
-	} else {
-		s.recordRenewal(sendTime)
-	}
-	return nil
 }

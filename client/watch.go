@@ -26,9 +26,9 @@ const (
 	progressInterval = time.Second
 	// pollInterval is the interval between the reads that replace a refused watch.
 	pollInterval = 500 * time.Millisecond
-	// lowLatencyMetadataKey asks a Quorate replica not to batch a stream's events.
-	lowLatencyMetadataKey = "quorate-low-latency"
 )
+
+var errWatchStreamEnded = status.Error(codes.Unavailable, "the endpoint ended the watch stream")
 
 // watcher follows a range across endpoints, without gaps or repeats.
 type watcher struct {
@@ -37,9 +37,6 @@ type watcher struct {
 	revision int64
 	// observedRevision is the highest that a server has reported. The initial value of revision may be in the future.
 	observedRevision int64
-	// needsProgress requests a progress notice at every progressInterval, and looks for another link if it is late.
-	// Without it, the watch shares its stream, so handleEvents must not block.
-	needsProgress bool
 	// waitsAtWatchLimit is for a cache, whose status shows that it is not current.
 	waitsAtWatchLimit bool
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
@@ -52,7 +49,7 @@ type watcher struct {
 // With a negative revision, it starts at the revision at which a server first creates the watch.
 func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func(events []*mvccpb.Event, reachedRevision int64) error) error {
 	var handlerErr error
-	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true}
+	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision}
 	w.handleEvents = func(events []*mvccpb.Event) bool {
 		handlerErr = handleEvents(events, w.revision)
 		return handlerErr != nil
@@ -63,16 +60,17 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 	return handlerErr
 }
 
-// runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
-// Unless waitsAtWatchLimit, it also returns an error of outcome.IsWatchLimit.
-func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
+func addWatchMetadata(ctx context.Context) context.Context {
 	// Without this, a stream stays open on a replica that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
 	// As from etcd's client, this key tells a proxy that is being replaced that the watch will resume.
-	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
-	if !w.needsProgress {
-		ctx = metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true")
-	}
+	return metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+}
+
+// runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
+// Unless waitsAtWatchLimit, it also returns an error of outcome.IsWatchLimit.
+func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
+	ctx = addWatchMetadata(ctx)
 	isRestarted := false
 	var limitErr error
 	err := c.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
@@ -95,8 +93,7 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 		})
 		followLink()
 		stopFollowingLink()
-		// Without progress notices, a stream may rightly get no response.
-		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
+		isRestarted = !hasResponse && status.Code(err) == codes.Canceled
 		if !w.waitsAtWatchLimit && outcome.IsWatchLimit(err) {
 			limitErr, err = err, nil
 		}
@@ -105,30 +102,27 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	return cmp.Or(limitErr, err)
 }
 
-// openWatch requests the watch, and returns the function that receives its responses.
-func (w *watcher) openWatch(ctx context.Context, l *link, links *selector, responseSignal <-chan struct{}) (func() (*etcdserverpb.WatchResponse, error), error) {
-	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: max(w.revision+1, 0), ProgressNotify: true}
-	request := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}
-	if !w.needsProgress {
-		shared := l.openSubscription(ctx, streamKey{method: etcdserverpb.Watch_Watch_FullMethodName})
-		shared.sendRequest(request)
-		return func() (*etcdserverpb.WatchResponse, error) {
-			return receiveResponse[etcdserverpb.WatchResponse](shared)
-		}, nil
-	}
+// openStream requests the watch. responseSignal tells requestProgress that a response has arrived.
+func (w *watcher) openStream(
+	ctx context.Context, l *link, links *selector, responseSignal <-chan struct{},
+) (etcdserverpb.Watch_WatchClient, error) {
 	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// Recv reports the cause of a failed Send.
-	_ = stream.Send(request)
+	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{
+			Key: w.key, RangeEnd: w.rangeEnd, StartRevision: max(w.revision+1, 0), ProgressNotify: true,
+		},
+	}})
 	go requestProgress(ctx, stream, responseSignal, links)
-	return stream.Recv, nil
+	return stream, nil
 }
 
 // detectRollback takes the revision at which a watch was created. Only a linearizable read tells a rolled-back server from one that lags.
 func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision int64) error {
-	if !w.needsProgress || creationRevision >= w.observedRevision {
+	if creationRevision >= w.observedRevision {
 		return nil
 	}
 	response, err := etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(cmp.Or(string(w.key), "\x00")), CountOnly: true})
@@ -148,15 +142,15 @@ func checkRevision(readRevision, observedRevision int64) error {
 
 func (w *watcher) followStream(ctx context.Context, l *link, links *selector, recordResponse func()) error {
 	responseSignal := make(chan struct{}, 1)
-	receiveNext, err := w.openWatch(ctx, l, links, responseSignal)
+	stream, err := w.openStream(ctx, l, links, responseSignal)
 	if err != nil {
 		return err
 	}
 	for isCreated := false; ; {
-		response, err := receiveNext()
+		response, err := stream.Recv()
 		switch {
 		case errors.Is(err, io.EOF):
-			return status.Error(codes.Unavailable, "the endpoint ended the watch stream")
+			return errWatchStreamEnded
 		case err != nil:
 			return err
 		case response.CompactRevision > 0:
@@ -215,33 +209,5 @@ func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient,
 			links.requestSearch()
 			delay = min(2*delay, progressInterval)
 		}
-	}
-}
-
-// waitForRelease returns once a key that existed at revision is deleted or, unless ignoresLease, has another lease.
-// At a server's limit of watches, it reads the key at every pollInterval.
-func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64, ignoresLease bool) (isDeleted bool, err error) {
-	isReleased := func(current *mvccpb.KeyValue) bool {
-		isDeleted = current.CreateRevision != held.CreateRevision
-		return isDeleted || !ignoresLease && current.Lease != held.Lease
-	}
-	w := &watcher{key: held.Key, revision: revision, handleEvents: func(events []*mvccpb.Event) bool {
-		return slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return isReleased(event.Kv) })
-	}}
-	for {
-		switch err := c.connection.runWatcher(ctx, w); {
-		case outcome.IsWatchLimit(err):
-			sleepUnlessDone(ctx, pollInterval)
-		case !errors.Is(err, rpctypes.ErrCompacted):
-			return isDeleted, err
-		}
-		response, err := c.Get(ctx, string(held.Key))
-		if err != nil || len(response.Kvs) == 0 {
-			return err == nil, err
-		}
-		if isReleased(response.Kvs[0]) {
-			return isDeleted, nil
-		}
-		w.revision = response.Header.Revision
 	}
 }

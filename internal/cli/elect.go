@@ -1,21 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"github.com/spf13/cobra"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"quorate/client"
 	"quorate/internal/service/lock/layout"
-	"quorate/internal/wire"
 )
 
 type leaderJSON struct {
@@ -82,89 +77,6 @@ func (o *holderOptions) runCampaign(command *cobra.Command, name, value string) 
 		case <-holder.Context().Done():
 			return reportFailure(command, exitLockLost, "leadership lost: %v", context.Cause(holder.Context()))
 		}
-	})
-}
-
-// electionQueue is the keys of an election at one revision.
-type electionQueue struct {
-	name layout.Name
-	// contenders and waitMarkers are indexed by their own keys.
-	contenders, waitMarkers map[string]*mvccpb.KeyValue
-}
-
-// readQueue returns the keys of the election name, and their revision.
-func (o *holderOptions) readQueue(ctx context.Context, store *client.Client, name layout.Name) (queue electionQueue, revision int64, err error) {
-	queue = electionQueue{name: name, contenders: map[string]*mvccpb.KeyValue{}, waitMarkers: map[string]*mvccpb.KeyValue{}}
-	// Only this form of a read reports a contender that has moved to another lease.
-	request := name.NewContenderRequest(wire.SelectContenders)
-	requestCtx, cancel := o.newRequestContext(ctx)
-	defer cancel()
-	response, err := etcdserverpb.NewKVClient(store.GetConnection()).Range(requestCtx, request)
-	if err != nil {
-		return queue, 0, err
-	}
-	for _, keyValue := range response.Kvs {
-		if name.IsContender(keyValue) {
-			queue.contenders[string(keyValue.Key)] = keyValue
-		}
-	}
-	revision, err = o.scanRange(ctx, store, rangeQuery{key: string(request.Key), isPrefix: true, revision: response.Header.Revision}, func(keyValue *mvccpb.KeyValue) {
-		if layout.IsWaitMarker(keyValue) {
-			queue.waitMarkers[string(keyValue.Key)] = keyValue
-		}
-	})
-	return queue, revision, err
-}
-
-func (q electionQueue) applyEvent(event *mvccpb.Event) {
-	key := string(event.Kv.Key)
-	isContender := q.name.IsContenderAfter(event.Kv, q.contenders[key] != nil)
-	delete(q.contenders, key)
-	delete(q.waitMarkers, key)
-	if isContender {
-		q.contenders[key] = event.Kv
-	} else if layout.IsWaitMarker(event.Kv) {
-		q.waitMarkers[key] = event.Kv
-	}
-}
-
-// findLeader returns the oldest contender unless that still waits, or nil.
-func (q electionQueue) findLeader() *mvccpb.KeyValue {
-	if len(q.contenders) == 0 {
-		return nil
-	}
-	oldest := slices.MinFunc(slices.Collect(maps.Values(q.contenders)), layout.CompareContenders)
-	if q.waitMarkers[string(oldest.Key)+layout.WaitMarkerSuffix] != nil {
-		return nil
-	}
-	return oldest
-}
-
-// observeLeaders follows the queue itself, because a call of Observe cannot resume after a failover.
-func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Client, name layout.Name) error {
-	queue, revision, err := o.readQueue(command.Context(), store, name)
-	if err != nil {
-		return err
-	}
-	var printed *mvccpb.KeyValue
-	printChangedLeader := func() error {
-		if leader := queue.findLeader(); leader != nil && leader != printed {
-			printed = leader
-			return o.printLeader(command.OutOrStdout(), leader)
-		}
-		return nil
-	}
-	if err := printChangedLeader(); err != nil {
-		return err
-	}
-	query := rangeQuery{key: string(name) + "/", isPrefix: true, revision: revision}
-	return followRange(command, store, query, func(events []*mvccpb.Event) (err error) {
-		for index, event := range events {
-			if queue.applyEvent(event); index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision {
-				err = cmp.Or(err, printChangedLeader())
-			}
-		}
-		return err
 	})
 }
 

@@ -23,7 +23,8 @@ func newLockCommand() *cobra.Command {
 			"COMMAND gets QUORATE_FENCING_TOKEN, QUORATE_LOCK_KEY and QUORATE_LOCK_LEASE, so a `quorate put`\n" +
 			"or `quorate del` inside it writes only while the lock is held. If the lease cannot be renewed,\n" +
 			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n\n" +
-			"With --break and no COMMAND, take the lock away from the holder with that fencing token. The replica logs it.",
+			"With --break and no COMMAND, tell the holder with that fencing token to stop. The next holder starts\n" +
+			"when it has released the lock, or one TTL later. The replica logs it.",
 		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock jobs/nightly --break 412",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("break") {
@@ -36,10 +37,13 @@ func newLockCommand() *cobra.Command {
 		},
 	}
 	options := addHolderFlags(command)
-	brokenToken := command.Flags().Int64("break", 0, "break the lock if it is held with this fencing `token`")
+	breakRequest := addBreakFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
-			return options.breakLock(command, arguments[0], *brokenToken)
+			return options.breakLock(command, arguments[0], breakRequest)
+		}
+		if breakRequest.Immediately || breakRequest.Force {
+			return errors.New("--now and --force need --break")
 		}
 		if _, err := exec.LookPath(arguments[1]); err != nil {
 			return reportFailure(command, exitCommandNotFound, "%v", err)

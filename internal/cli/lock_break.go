@@ -2,29 +2,63 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
-	"quorate/internal/wire"
 )
 
-// breakLock deletes the key of the holder with token, and prints that holder.
-func (o *holderOptions) breakLock(command *cobra.Command, name string, token int64) error {
-	if token <= 0 {
-		return fmt.Errorf("--break is %d, expected the holder's token from `quorate locks`", token)
+// breakAdvice names the flag that overrides a refusal of Break.
+var breakAdvice = map[coordinationpb.Failure_Reason]string{
+	coordinationpb.Failure_REASON_LEASE_HAS_OTHER_KEYS: "add --force to end those keys too, or --now to delete only the lock key",
+	coordinationpb.Failure_REASON_HOLDER_HAS_NO_LEASE:  "stop the holder, and add --now to delete its key",
+}
+
+// addBreakFlags returns the request that the flags of `lock --break` fill in.
+func addBreakFlags(command *cobra.Command) *coordinationpb.BreakRequest {
+	request := &coordinationpb.BreakRequest{}
+	flags := command.Flags()
+	flags.Int64Var(&request.Token, "break", 0, "break the lock if it is held with this fencing `token`")
+	flags.BoolVar(&request.Immediately, "now", false,
+		"with --break: delete the holder's key at once, so that the next holder may overlap with it")
+	flags.BoolVar(&request.Force, "force", false, "with --break: end the holder's lease even if it has other keys")
+	return request
+}
+
+// breakLock tells the holder with request.Token to stop, and prints that holder.
+func (o *holderOptions) breakLock(command *cobra.Command, name string, request *coordinationpb.BreakRequest) error {
+	if request.Token <= 0 {
+		return fmt.Errorf("--break is %d, expected the holder's token from `quorate locks`", request.Token)
 	}
+	request.Name = []byte(name)
 	return o.runWithLibraryClient(command, func(store *client.Client) error {
 		ctx, cancel := o.newRequestContext(command.Context())
 		defer cancel()
-		var response v3electionpb.LeaderResponse
-		if err := store.GetConnection().Invoke(ctx, wire.BreakLockMethod, &v3electionpb.LeaderKey{Name: []byte(name), Rev: token}, &response); err != nil {
+		response, err := coordinationpb.NewCoordinationClient(store.GetConnection()).Break(ctx, request)
+		if advice, isRefused := breakAdvice[coordinationpb.GetFailure(err).GetReason()]; isRefused {
+			return fmt.Errorf("nothing broken: %s\n  %s", status.Convert(err).Message(), advice)
+		}
+		if err != nil {
 			return err
 		}
-		if response.Kv == nil {
-			return reportFailure(command, exitConditionFailed, "nothing deleted: %q is not held with token %d: `quorate locks` shows its holder", name, token)
+		holder := response.Holder
+		if holder == nil {
+			return reportFailure(command, exitConditionFailed,
+				"nothing broken: %q is not held with token %d: `quorate locks` shows its holder", name, request.Token)
 		}
-		return explainOutputError(o.printLeader(command.OutOrStdout(), response.Kv))
+		key := &mvccpb.KeyValue{Key: holder.Key, Value: holder.Value, CreateRevision: holder.Token}
+		if err := o.printLeader(command.OutOrStdout(), key); err != nil {
+			return explainOutputError(err)
+		}
+		if !request.Immediately && !o.isJSON {
+			notice := time.Duration(response.NoticeMilliseconds) * time.Millisecond
+			fmt.Fprintf(command.ErrOrStderr(), "quorate: the lock is released when its holder has stopped, or in %v\n",
+				notice.Round(100*time.Millisecond))
+		}
+		return nil
 	})
 }

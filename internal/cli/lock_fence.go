@@ -8,20 +8,14 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
-	"quorate/internal/service/lock/layout"
 )
 
 // fencesVariable holds the fences of all enclosing `lock` commands in JSON, outermost first.
 const fencesVariable = environmentPrefix + "HELD_LOCKS"
-
-// fencePollInterval is the interval between the attempts of a write that waits for a holder to restore its guard.
-const fencePollInterval = 20 * time.Millisecond
 
 var errFenceLost = errors.New("is not held with fencing token")
 
@@ -30,28 +24,6 @@ type fence struct {
 	Key       []byte `json:"key"`
 	Token     int64  `json:"token"`
 	ClusterID uint64 `json:"cluster_id,string"`
-	// CheckedRevision is a revision up to which the holder has seen no try-lock. Those are excluded while the key NAME
-	// of that revision exists. It is 0 for a lock that only flags name, whose holder need not exclude try-locks.
-	CheckedRevision int64 `json:"checked_revision"`
-}
-
-func (f fence) getName() string { return string(layout.ParseName(f.Key)) }
-
-func (f fence) listComparisons() []clientv3.Cmp {
-	comparisons := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(string(f.Key)), "=", f.Token)}
-	if f.CheckedRevision != 0 {
-		guardRevision := clientv3.CreateRevision(f.getName())
-		comparisons = append(comparisons, clientv3.Compare(guardRevision, ">", 0), clientv3.Compare(guardRevision, "<", f.CheckedRevision+1))
-	}
-	return comparisons
-}
-
-// listMarkerReads returns nothing for a lock that only flags name, whose writer may be permitted to read Key alone.
-func (f fence) listMarkerReads() []clientv3.Op {
-	if f.CheckedRevision == 0 {
-		return nil
-	}
-	return []clientv3.Op{clientv3.OpGet(string(f.Key) + layout.CheckMarkerSuffix)}
 }
 
 func readInheritedFences() (fences []fence, err error) {
@@ -73,7 +45,7 @@ func buildHolderEnvironment(ctx context.Context, holder *client.Lock) ([]string,
 	if err != nil {
 		return nil, err
 	}
-	fences = append(fences, fence{Key: []byte(holder.Key), Token: holder.Token, ClusterID: response.Header.ClusterId, CheckedRevision: response.Header.Revision})
+	fences = append(fences, fence{Key: []byte(holder.Key), Token: holder.Token, ClusterID: response.Header.ClusterId})
 	encodedFences, err := json.Marshal(fences)
 	return append(os.Environ(),
 		environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
@@ -132,42 +104,21 @@ func commitFenced(
 	if err != nil {
 		return nil, err
 	}
-	for {
-		allComparisons, allReads := slices.Clone(comparisons), slices.Clone(reads)
-		for _, held := range fences {
-			allComparisons = append(allComparisons, held.listComparisons()...)
-			allReads = append(allReads, clientv3.OpGet(string(held.Key)), clientv3.OpTxn(held.listComparisons(), nil, held.listMarkerReads()))
-		}
-		response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
-		if err != nil || response.Succeeded {
-			return response, err
-		}
-		unguarded, err := updateFences(fences, response.Responses[len(reads):])
-		if err != nil || unguarded == nil {
-			return response, err
-		}
-		select {
-		case <-time.After(fencePollInterval):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("nothing written: the key %q was deleted, and `quorate lock` has not restored it, so a try-lock may have been granted", unguarded.getName())
-		}
+	allComparisons := slices.Clone(comparisons)
+	allReads := slices.Clone(reads)
+	for _, held := range fences {
+		allComparisons = append(allComparisons, clientv3.Compare(clientv3.CreateRevision(string(held.Key)), "=", held.Token))
+		allReads = append(allReads, clientv3.OpGet(string(held.Key), clientv3.WithKeysOnly()))
 	}
-}
-
-// updateFences takes two results for each fence: its key, and whether it held. It returns a fence whose key NAME was deleted, or nil.
-// The holder then restores that key, and writes its check marker unless a try-lock was first.
-func updateFences(fences []fence, results []*etcdserverpb.ResponseOp) (unguarded *fence, err error) {
-	for index := range fences {
-		held, keyValues := &fences[index], results[2*index].GetResponseRange().GetKvs()
+	response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
+	if err != nil || response.Succeeded {
+		return response, err
+	}
+	for index, held := range fences {
+		keyValues := response.Responses[len(reads)+index].GetResponseRange().GetKvs()
 		if len(keyValues) == 0 || keyValues[0].CreateRevision != held.Token {
 			return nil, fmt.Errorf("lock key %q %w %d", held.Key, errFenceLost, held.Token)
 		}
-		if result := results[2*index+1].GetResponseTxn(); !result.GetSucceeded() {
-			unguarded = held
-			for _, marker := range result.Responses[0].GetResponseRange().GetKvs() {
-				held.CheckedRevision = max(held.CheckedRevision, marker.ModRevision)
-			}
-		}
 	}
-	return unguarded, nil
+	return response, nil
 }

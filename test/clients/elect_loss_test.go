@@ -1,49 +1,38 @@
 package clients
 
 import (
-	"sync/atomic"
+	"syscall"
 	"testing"
-	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-func TestWaiterDoesNotLeadBeforeHistoryCheck(t *testing.T) {
+func TestCandidateDoesNotLeadBehindTryLock(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	stock, ctx := c.NewClient(), testutil.NewContext(t)
-	holder := testutil.RequireResult(callLock(ctx, stock, "job", grantLease(t, stock)))(t)
-	var isQueued atomic.Bool
-	// Without watches, the waiter cannot check the history for try-locks.
-	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
-		return newRelayServer(stock, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			switch info.FullMethod {
-			case etcdserverpb.Watch_Watch_FullMethodName:
-				return rpctypes.ErrGRPCRequestTooManyRequests
-			case etcdserverpb.KV_Txn_FullMethodName:
-				isQueued.Store(true)
-			case etcdserverpb.KV_Range_FullMethodName:
-				if isQueued.Load() {
-					if _, err := callUnlock(ctx, stock, holder.Key); err != nil {
-						return err
-					}
-				}
-			}
-			return handleCall(service, stream)
-		})
-	})
-	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute})
-	go func() { _, _ = store.Campaign(ctx, "job", "candidate") }()
-	waitForKeyVersion(t, stock, "job", 1)
-	_, err := store.GetLeader(ctx, "job")
+	f := newLibraryFixture(t, c.GetEndpoints()...)
+	testutil.RequireResult(tryLock(f.ctx, f.stock, f.name, grantLease(t, f.stock)))(t)
+	startCommand(t, c, "elect", f.name, "withdrawn", "--ttl", "10m")
+	waitForContenderCount(t, f.stock, f.name, 1)
+	_, err := f.store.GetLeader(f.ctx, f.name)
 	requireErrorIs(t, err, client.ErrNoLeader)
+	observer := startCommand(t, c, "elect", f.name, "--observe")
+	testutil.RequireResult(f.stock.Delete(f.ctx, f.name+"/", clientv3.WithPrefix()))(t)
+	waitForLock := f.startLock(1)
+	testutil.RequireResult(f.stock.Delete(f.ctx, f.name))(t)
+	leader := waitForLock()
+	observer.WaitForLog("tester")
+	// A mark changes neither the leader nor its value.
+	f.breakLock(f.name, leader.Token)
+	testutil.RequireNoError(t, leader.Unlock())
+	testutil.RequireResult(f.store.Campaign(f.ctx, f.name, "next"))(t)
+	observer.WaitForLog("next")
+	observer.SendSignal(syscall.SIGINT)
+	expectExit(t, observer, 0, `\d+\ttester\n\d+\tnext`)
 }
 
 func TestElectLeavesRewrittenKeyToExpire(t *testing.T) {

@@ -3,7 +3,6 @@ package clients
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -62,9 +61,9 @@ func TestWaiterKeepsWaitingForPredecessorThatMoved(t *testing.T) {
 	key := string(testutil.RequireResult(callLock(f.ctx, f.stock, f.name, grantLease(t, f.stock)))(t).Key)
 	waitForLock := f.startLock(2)
 	testutil.RequireResult(f.stock.Put(f.ctx, key, "moved", clientv3.WithLease(clientv3.LeaseID(grantLease(t, f.stock)))))(t)
-	time.Sleep(300 * time.Millisecond)
-	if guards := testutil.RequireResult(f.stock.Get(f.ctx, f.name))(t).Kvs; len(guards) > 0 {
-		t.Fatalf("the waiter has taken the lock beside the moved holder: %v", guards)
+	contenders := testutil.RequireResult(f.stock.Get(f.ctx, f.name+"/", clientv3.WithLastCreate()...))(t).Kvs
+	if waiter := contenders[0]; waiter.Version != 1 {
+		t.Fatalf("the waiter was granted the lock beside the moved holder: %v", waiter)
 	}
 	testutil.RequireResult(f.stock.Delete(f.ctx, key))(t)
 	waitForLock()

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -25,9 +25,7 @@ func TestDistantSessionsSurviveRejectedRenewals(t *testing.T) {
 	checkRejectedRenewals(t, 100)
 }
 
-// After a rejection each lease needs its own stream, which saturates a client with one core.
-func TestKnownIssueThousandsOfRejectedRenewalsEndOtherSessions(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestThousandsOfRejectedRenewalsEndNoOtherSession(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	checkRejectedRenewals(t, 5000)
 }
@@ -41,20 +39,20 @@ func TestRetriesOfRejectedRenewalsAreLimitedUntilOneSucceeds(t *testing.T) {
 	permits := make(chan struct{}, 1)
 	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
 		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			if info.FullMethod != etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+			if info.FullMethod != coordinationpb.Coordination_Renew_FullMethodName {
 				return handleCall(service, stream)
 			}
-			var request etcdserverpb.LeaseKeepAliveRequest
+			var request coordinationpb.RenewRequest
 			if err := stream.RecvMsg(&request); err != nil {
 				return err
 			}
-			if _, isRetry := rejectedLeases.LoadOrStore(request.ID, true); !isRetry || request.ID == 0 {
+			if _, isRetry := rejectedLeases.LoadOrStore(request.Lease, true); !isRetry {
 				return rpctypes.ErrGRPCPermissionDenied
 			}
 			retryCount.Add(1)
 			select {
 			case <-permits:
-				return stream.SendMsg(&etcdserverpb.LeaseKeepAliveResponse{ID: request.ID, TTL: ttlSeconds})
+				return stream.SendMsg(&coordinationpb.RenewResponse{Lease: request.Lease, TtlSeconds: ttlSeconds})
 			case <-stream.Context().Done():
 				retryCount.Add(-1)
 				return stream.Context().Err()
@@ -72,7 +70,7 @@ func TestRetriesOfRejectedRenewalsAreLimitedUntilOneSucceeds(t *testing.T) {
 	testutil.RequireNoError(t, openers.Wait())
 	testutil.WaitUntil(t, "the retries have started", func() bool { return retryCount.Load() >= maxRetryCount })
 	time.Sleep(time.Second)
-	// A change of the link briefly counts a retry twice.
+	// A hedged attempt or a change of the link counts a retry twice.
 	testutil.WaitUntil(t, "the retries are at their limit", func() bool { return retryCount.Load() == maxRetryCount })
 	permits <- struct{}{}
 	testutil.WaitUntil(t, "all leases are retried", func() bool { return retryCount.Load() >= sessionCount })

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -34,11 +35,9 @@ func TestFencedPutIgnoresRewrittenLockKey(t *testing.T) {
 		`echo started; until [ -e "$1" ]; do sleep 0.02; done; "$0" put stale 1 --timeout 2s; echo finished`, quorate, gate)
 	holder.WaitForLog("started")
 	holder.Pause()
-	if !replaceByTryLock(t, stock, "job", grantLease(t, stock)) {
-		t.Fatal("the try-lock failed although the holder is paused")
-	}
-	key := testutil.RequireResult(stock.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Kvs[0].Key
-	testutil.RequireResult(stock.Put(t.Context(), string(key), "proclaimed", clientv3.WithIgnoreLease()))(t)
+	key := string(testutil.RequireResult(stock.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Kvs[0].Key)
+	testutil.RequireResult(stock.Delete(t.Context(), key))(t)
+	testutil.RequireResult(stock.Put(t.Context(), key, "proclaimed"))(t)
 	testutil.RequireNoError(t, os.WriteFile(gate, nil, 0o600))
 	holder.WaitForLog("finished")
 	requireKeyCount(t, t.Context(), stock, "stale", 0)
@@ -117,7 +116,7 @@ func TestLibraryHoldsMoreLocksThanStreamLimit(t *testing.T) {
 	var streamCount, refusalCount atomic.Int64
 	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
 		return newRelayServer(f.stock, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			if info.FullMethod == etcdserverpb.Watch_Watch_FullMethodName || info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+			if info.FullMethod == etcdserverpb.Watch_Watch_FullMethodName || info.FullMethod == coordinationpb.Coordination_Renew_FullMethodName {
 				defer streamCount.Add(-1)
 				if streamCount.Add(1) > maxStreamCount {
 					refusalCount.Add(1)
@@ -149,10 +148,9 @@ func TestLibraryHoldsMoreLocksThanStreamLimit(t *testing.T) {
 	}
 }
 
-// resumptionStream calls reportResumption when it receives the creation of a watch of key after minRevision.
+// resumptionStream calls reportResumption when it receives the creation of a watch after minRevision.
 type resumptionStream struct {
 	grpc.ServerStream
-	key              string
 	minRevision      int64
 	reportResumption func()
 }
@@ -163,7 +161,7 @@ func (s resumptionStream) RecvMsg(message any) error {
 	}
 	request := &etcdserverpb.WatchRequest{}
 	if proto.Unmarshal(message.(proto.Message).ProtoReflect().GetUnknown(), request) == nil &&
-		string(request.GetCreateRequest().GetKey()) == s.key && request.GetCreateRequest().StartRevision > s.minRevision {
+		request.GetCreateRequest().GetStartRevision() > s.minRevision {
 		s.reportResumption()
 	}
 	return nil
@@ -178,7 +176,7 @@ func TestWaiterKeepsPositionAfterCompaction(t *testing.T) {
 	defer reportResumption()
 	endpoint, restartServer := startRestartableServer(t, func() *grpc.Server {
 		return newRelayServer(f.stock, func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			return handleCall(service, resumptionStream{stream, f.name, compactRevision, reportResumption})
+			return handleCall(service, resumptionStream{stream, compactRevision, reportResumption})
 		})
 	})
 	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute})

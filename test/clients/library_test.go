@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -158,15 +159,15 @@ func testLibraryExcludesTryLock(t *testing.T, f libraryFixture) {
 	}
 	testutil.RequireNoError(t, lock.Unlock())
 
-	// The Lock service admits the try-lock, whose token then exceeds that of the waiter's first key.
+	// A try-lock would get a higher token than the waiter, which follows it.
 	queued := testutil.RequireResult(callLock(f.ctx, f.stock, f.name, leaseID))(t)
 	waitForLock := f.startLock(2)
-	tryLockToken := testutil.RequireResult(tryLock(f.ctx, f.stock, f.name, leaseID))(t).Header.Revision
-	testutil.RequireResult(f.stock.Txn(f.ctx).Then(clientv3.OpDelete(f.name), clientv3.OpDelete(string(queued.Key))).Commit())(t)
-	if lock = waitForLock(); lock.Token <= tryLockToken {
-		t.Fatalf("token %d follows the try-lock's token %d", lock.Token, tryLockToken)
+	_, err := tryLock(f.ctx, f.stock, f.name, leaseID)
+	if coordinationpb.GetFailure(err).GetReason() != coordinationpb.Failure_REASON_LOCK_IN_USE {
+		t.Fatalf("a try-lock beside a waiter returned %v, expected a refusal", err)
 	}
-	testutil.RequireNoError(t, lock.Unlock())
+	testutil.RequireResult(callUnlock(f.ctx, f.stock, queued.Key))(t)
+	testutil.RequireNoError(t, waitForLock().Unlock())
 
 	testutil.RequireResult(tryLock(f.ctx, f.stock, f.name, leaseID))(t)
 	f.requireLocked()

@@ -18,16 +18,17 @@ func TestLibraryLocksAtWatchLimit(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=128MiB"}})
 	cluster.FillWatchLimit(t, c.NewClient())
 	f := newLibraryFixture(t, c.GetEndpoints()...)
-	broken, unguarded := f.acquireLock("broken"), f.acquireLock("unguarded")
+	broken, deleted := f.acquireLock("broken"), f.acquireLock("deleted")
 	if _, err := f.store.Lock(f.ctx, broken.Name); !outcome.IsWatchLimit(err) {
 		t.Fatalf("the waiting call returned %v, expected the limit of watches", err)
 	}
 	cluster.WaitForKeyCount(t, f.stock, broken.Name+"/", 1)
-	for key, lock := range map[string]*client.Lock{broken.Key: broken, unguarded.Name: unguarded} {
-		testutil.RequireNoError(t, lock.Context().Err())
-		testutil.RequireResult(f.stock.Delete(f.ctx, key))(t)
-		f.waitForCause(lock.Context(), client.ErrLockLost)
-	}
+	testutil.RequireNoError(t, broken.Context().Err())
+	f.breakLock(broken.Name, broken.Token)
+	f.waitForCause(broken.Context(), client.ErrLockLost)
+	testutil.RequireNoError(t, deleted.Context().Err())
+	testutil.RequireResult(f.stock.Delete(f.ctx, deleted.Key))(t)
+	f.waitForCause(deleted.Context(), client.ErrLockLost)
 }
 
 func TestWatchCommandFailsAtWatchLimit(t *testing.T) {
@@ -47,7 +48,7 @@ func TestDistantHolderOfManyLocksNoticesLossAtWatchLimit(t *testing.T) {
 	for index := range locks {
 		locks[index] = testutil.RequireResult(store.Lock(t.Context(), fmt.Sprint("jobs/lock", index)))(t)
 	}
-	// At one creation for each round trip, the refusals of 400 watches take 40 s.
+	// At one creation for each round trip, the refusals of 200 watches take 20 s.
 	backends[0].ResponseDelay.Store(int64(100 * time.Millisecond))
 	time.Sleep(time.Second)
 	testutil.RequireResult(stock.Delete(t.Context(), "jobs/", clientv3.WithPrefix()))(t)

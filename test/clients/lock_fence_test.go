@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -59,13 +61,16 @@ func TestFenceOfOuterLockKeepsInnerFence(t *testing.T) {
 	}
 }
 
+// The packages of release 0.4 write a guard and a check marker.
 func TestLockListingOmitsCheckMarker(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	f := newLibraryFixture(t, c.GetEndpoints()...)
-	lock := f.acquireLock("job")
-	testutil.RequireResult(f.stock.Delete(f.ctx, "job"))(t)
-	cluster.WaitForKeyCount(t, f.stock, lock.Key+"/checked", 1)
+	stock := c.NewClient()
+	leaseID := grantLease(t, stock)
+	holderKey := fmt.Sprintf("job/%x", leaseID)
+	for _, key := range []string{holderKey, "job", holderKey + "/checked"} {
+		testutil.RequireResult(stock.Put(t.Context(), key, holderKey, clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+	}
 	if output := testutil.RequireResult(c.RunQuorate("locks"))(t); !strings.Contains(output, "job ") || strings.Contains(output, "checked") {
 		t.Errorf("the listing is %q, expected only the lock job", output)
 	}

@@ -12,47 +12,33 @@ import (
 	"quorate/test/cluster"
 )
 
-// replaceByTryLock deletes the key name, and takes a try-lock before a holder's guard can be restored.
-// It returns false if the holder was faster.
-func replaceByTryLock(t *testing.T, stock *clientv3.Client, name string, leaseID int64) bool {
+// requireTryLockFails deletes the key name, which may be data or a guard, and then attempts a try-lock.
+func requireTryLockFails(t *testing.T, stock *clientv3.Client, name string) {
+	t.Helper()
 	testutil.RequireResult(stock.Delete(t.Context(), name))(t)
-	return testutil.RequireResult(tryLock(t.Context(), stock, name, leaseID))(t).Succeeded
+	if testutil.RequireResult(tryLock(t.Context(), stock, name, grantLease(t, stock)))(t).Succeeded {
+		t.Fatalf("a try-lock of %q succeeded beside its holder", name)
+	}
 }
 
 func TestLibraryExcludesTryLockAfterDeletionOfName(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	for service, endpoint := range map[string]string{"Replica": c.GetEndpoints()[0]} {
-		for _, deletedKind := range []string{"Data", "Guard"} {
-			t.Run(deletedKind+"On"+service, func(t *testing.T) {
-				f := newLibraryFixture(t, endpoint)
-				if deletedKind == "Data" {
-					testutil.RequireResult(f.store.Put(f.ctx, f.name, "data"))(t)
-				}
-				leaseID, lock := grantLease(t, f.stock), f.acquireLock(f.name)
-				for range 2 {
-					testutil.RequireResult(lock.Commit(f.ctx, clientv3.OpDelete(f.name)))(t)
-					testutil.RequireResult(lock.Commit(f.ctx, clientv3.OpPut("result", "")))(t)
-					if testutil.RequireResult(tryLock(f.ctx, f.stock, f.name, leaseID))(t).Succeeded {
-						t.Fatal("a try-lock succeeded after a fenced write of the holder")
-					}
-				}
-				testutil.RequireNoError(t, lock.Unlock())
-				requireKeyCount(t, f.ctx, f.stock, f.name, 0)
-
-				lock = f.acquireLock(f.name)
-				for !replaceByTryLock(t, f.stock, f.name, leaseID) {
-					testutil.RequireNoError(t, lock.Unlock())
-					lock = f.acquireLock(f.name)
-				}
-				// The try-lock leaves no trace but in the history.
-				testutil.RequireResult(f.stock.Delete(f.ctx, f.name))(t)
-				_, err := lock.Commit(f.ctx, clientv3.OpPut(f.name+".stale", ""))
-				requireErrorIs(t, err, client.ErrLockLost)
-				f.waitForCause(lock.Context(), client.ErrLockLost)
-				cluster.WaitForKeyCount(t, f.stock, f.name, 0)
-			})
-		}
+	for _, deletedKind := range []string{"Data", "Guard"} {
+		t.Run(deletedKind, func(t *testing.T) {
+			f := newLibraryFixture(t, c.GetEndpoints()...)
+			if deletedKind == "Data" {
+				testutil.RequireResult(f.store.Put(f.ctx, f.name, "data"))(t)
+			}
+			lock := f.acquireLock(f.name)
+			for range 2 {
+				testutil.RequireResult(lock.Commit(f.ctx, clientv3.OpDelete(f.name)))(t)
+				requireTryLockFails(t, f.stock, f.name)
+				testutil.RequireResult(lock.Commit(lock.Context(), clientv3.OpPut("result", "")))(t)
+			}
+			testutil.RequireNoError(t, lock.Unlock())
+			requireKeyCount(t, f.ctx, f.stock, f.name, 0)
+		})
 	}
 }
 
@@ -61,23 +47,22 @@ func TestFencedPutAfterDeletionOfName(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	stock, quorate, gate := c.NewClient(), testutil.RequireResult(os.Executable())(t), t.TempDir()+"/gate"
 	testutil.RequireResult(stock.Put(t.Context(), "job", "data"))(t)
-	expectExit(t, startCommand(t, c, "lock", "job", "--ttl", "10m", "--",
-		"sh", "-ec", `"$0" del job; "$0" put job again; "$0" del job; "$0" put result 1; "$0" get job`, quorate), 0, `1\n\d+\n1\n\d+\njob/\w+`)
+	expectExit(t, startCommand(t, c, "lock", "job", "--ttl", "10m", "--", "sh", "-ec",
+		`"$0" del job; "$0" put job again --if-absent; "$0" del job; "$0" put result 1; "$0" get job`, quorate),
+		2, `1\n\d+\n1\n\d+\nquorate: key "job" does not exist`)
 	requireKeyCount(t, t.Context(), stock, "job", 0)
 
 	holder := startCommand(t, c, "lock", "job", "--ttl", "10m", "--", "sh", "-c",
-		`echo started; until [ -e "$1" ]; do sleep 0.02; done; "$0" put stale 1 --timeout 2s; echo finished; sleep 600`, quorate, gate)
+		`echo started; until [ -e "$1" ]; do sleep 0.02; done; "$0" put held 1; echo finished`, quorate, gate)
 	holder.WaitForLog("started")
 	holder.Pause()
-	if !replaceByTryLock(t, stock, "job", grantLease(t, stock)) {
-		t.Fatal("the try-lock failed although the holder is paused")
-	}
+	requireTryLockFails(t, stock, "job")
 	testutil.RequireResult(stock.Delete(t.Context(), "job"))(t)
 	testutil.RequireNoError(t, os.WriteFile(gate, nil, 0o600))
 	holder.WaitForLog("finished")
-	requireKeyCount(t, t.Context(), stock, "stale", 0)
+	requireKeyCount(t, t.Context(), stock, "held", 1)
 	holder.Resume()
-	expectExit(t, holder, 76, "started\n.*quorate: lock lost.* a try-lock was granted")
+	expectExit(t, holder, 0, `started\n\d+\nfinished`)
 }
 
 func TestPutIsFencedByEnclosingLock(t *testing.T) {
@@ -101,17 +86,14 @@ func TestPutIsFencedByEnclosingLock(t *testing.T) {
 func TestLibraryDoesNotShareLeaseOfEndedLock(t *testing.T) {
 	t.Parallel()
 	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
-	getStoredLease := func(lock *client.Lock) clientv3.LeaseID {
-		return clientv3.LeaseID(testutil.RequireResult(f.stock.Get(f.ctx, lock.Key))(t).Kvs[0].Lease)
-	}
 	for _, endLock := range []func(*client.Lock){
-		func(lock *client.Lock) { testutil.RequireResult(f.stock.Revoke(f.ctx, getStoredLease(lock)))(t) },
+		func(lock *client.Lock) { testutil.RequireResult(f.stock.Revoke(f.ctx, f.getStoredLease(lock)))(t) },
 		func(lock *client.Lock) {
 			testutil.RequireResult(f.stock.Delete(f.ctx, lock.Key))(t)
 			f.waitForCause(lock.Context(), client.ErrLockLost)
 		},
 		func(lock *client.Lock) {
-			leaseID := getStoredLease(lock)
+			leaseID := f.getStoredLease(lock)
 			testutil.RequireNoError(t, lock.Unlock())
 			testutil.RequireResult(f.stock.Revoke(f.ctx, leaseID))(t)
 		},

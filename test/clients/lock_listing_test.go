@@ -43,14 +43,15 @@ func TestLocksCommandDistinguishesHoldersFromWaiters(t *testing.T) {
 	testutil.RequireResult(stock.Put(ctx, "empty", "data"))(t)
 	testutil.RequireNoError(t, <-campaignErrors)
 	expectKinds("empty", "queue")
-	putLeasedKey("empty")
-	expectKinds("empty", "key", "queue")
+	if _, err := stock.Put(ctx, "empty", "host", clientv3.WithLease(clientv3.LeaseID(grantLease(t, stock)))); err == nil {
+		t.Fatal("a put has attached the name of a held lock to a lease")
+	}
+	expectKinds("empty", "queue")
 
 	putLeasedKey("paused")
 	waiter := startCommand(t, c, "lock", "paused", "--ttl", "10m", "--", "sh", "-c", "echo acquired; sleep 600")
 	waitForContenderCount(t, stock, "paused", 1)
 	expectKinds("paused", "key", "waiter")
-	// A predecessor keeps the next waiter from sending a request that could take the lock during its pause.
 	successor := startCommand(t, c, "lock", "paused", "--ttl", "10m", "--", "sh", "-c", "echo acquired; sleep 600")
 	waitForContenderCount(t, stock, "paused", 2)
 	successor.Pause()
@@ -59,8 +60,8 @@ func TestLocksCommandDistinguishesHoldersFromWaiters(t *testing.T) {
 	expectKinds("paused", "queue", "waiter")
 	waiter.SendSignal(syscall.SIGTERM)
 	waiter.WaitForExit()
-	expectKinds("paused", "waiter")
-	expectExit(t, startCommand(t, c, "locks", "paused", "--json"), 0, `.*"holder":null,"waiters":\[\{.*`)
+	// The grant needs no request of the successor.
+	expectKinds("paused", "queue")
 	successor.Resume()
 	successor.WaitForLog("acquired")
 	expectKinds("paused", "queue")

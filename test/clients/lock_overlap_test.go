@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -109,4 +110,41 @@ func TestElectCommandLeavesUnconfirmedLeaseToExpire(t *testing.T) {
 	if remaining := time.Until(earliestExpiry); remaining > 0 {
 		t.Fatalf("the leader's keys were deleted %v before the end of its TTL", remaining)
 	}
+}
+
+func TestBrokenLockCommandEndsBeforeNextHolderStarts(t *testing.T) {
+	t.Parallel()
+	for name, isPaused := range map[string]bool{"Running": false, "Paused": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+			holder := startCommand(t, c, "lock", "job", "--ttl", "8s", "--",
+				"sh", "-c", `trap "" TERM; setsid sleep 90 & echo $! started; wait`)
+			workerID := waitForProcessIDs(t, holder)[0]
+			if isPaused {
+				holder.Pause()
+			}
+			expectExit(t, startCommand(t, c, "lock", "job", "--break", "2"), 0, "2\t.*\nquorate: the lock is released when .*")
+			requireEndBeforeNextHolder(t, c, workerID)
+			if isPaused {
+				holder.Resume()
+			}
+			expectExit(t, holder, 76, `\d+ started\nquorate: lock lost.*`)
+		})
+	}
+}
+
+func TestBreakNeedsForceForLeaseWithOtherKeys(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	stock := c.NewClient()
+	leaseID := grantLease(t, stock)
+	testutil.RequireResult(callLock(t.Context(), stock, "job", leaseID))(t)
+	testutil.RequireResult(stock.Put(t.Context(), "other", "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+	expectExit(t, startCommand(t, c, "lock", "job", "--break", "2"), 1, ".*nothing broken.*add --force.*")
+	testutil.RequireResult(stock.KeepAliveOnce(t.Context(), clientv3.LeaseID(leaseID)))(t)
+	expectExit(t, startCommand(t, c, "lock", "job", "--break", "2", "--force"), 0, "2\t\nquorate: the lock is released when .*")
+	_, err := stock.KeepAliveOnce(t.Context(), clientv3.LeaseID(leaseID))
+	requireErrorIs(t, err, rpctypes.ErrLeaseNotFound)
+	requireKeyCount(t, t.Context(), stock, "job/", 1)
 }

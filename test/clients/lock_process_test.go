@@ -43,7 +43,7 @@ func TestLockCommandReportsLossThatItHasNotSeen(t *testing.T) {
 	backend := newBackends(c)[0]
 	backend.ResponseDelay.Store(int64(300 * time.Millisecond))
 	expectExit(t, startCommand(t, c, "lock", "job", "--ttl", "10m", "--endpoints", cluster.StartBalancer(t, backend), "--",
-		"sh", "-c", `"$0" lock job --break "$QUORATE_FENCING_TOKEN" >/dev/null`, quorate), 76, "quorate: lock lost.* was deleted")
+		"sh", "-c", `"$0" lock job --break "$QUORATE_FENCING_TOKEN" --now >/dev/null`, quorate), 76, "quorate: lock lost.* was deleted")
 }
 
 // The guard acts on its own schedule, so `lock` may learn only from the guard that the command was terminated.

@@ -16,13 +16,11 @@ import (
 
 const writeBacklogTTL = 10 * time.Second
 
-func TestKnownIssueSessionEndsAtReconnectionToProxyWithWriteBacklog(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestSessionReconnectsToProxyWithWriteBacklog(t *testing.T) {
 	requireSessionMovesToProxyWithWriteBacklog(t, (*cluster.Endpoint).Kill)
 }
 
-func TestKnownIssueSessionStaysOnFrozenProxyBesideWriteBacklog(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestSessionLeavesFrozenProxyBesideWriteBacklog(t *testing.T) {
 	requireSessionMovesToProxyWithWriteBacklog(t, (*cluster.Endpoint).Pause)
 }
 
@@ -36,8 +34,7 @@ func TestBrokenLockEndsAfterReconnectionToProxyWithWriteBacklog(t *testing.T) {
 }
 
 // The write starts within the 100 ms for which a holder defers the watches of its keys.
-func TestKnownIssueBrokenLockLastsWhileItsWatchWaitsBehindWrites(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestBrokenLockEndsWhileItsWatchWaitsBehindWrites(t *testing.T) {
 	t.Parallel()
 	f := startWriteBacklogFixture(t)
 	lock := testutil.RequireResult(f.newClient(t, f.nextProxy.ClientAddress).Lock(t.Context(), "job"))(t)

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/api/coordinationpb"
+)
+
+// repeatDelay is the interval between the attempts of a command whose outcome stays unknown.
+const repeatDelay = 100 * time.Millisecond
+
+// commandFunc makes one attempt of an idempotent command of the Coordination service.
+type commandFunc func(ctx context.Context, service coordinationpb.CoordinationClient, epoch uint64) error
+
+// sendCommand repeats send until it has a definite answer. No earlier attempt can then take effect any more.
+// An error matches ErrOutcomeUnknown if any attempt may have been executed.
+func (s *Session) sendCommand(ctx context.Context, send commandFunc) error {
+	ctx = s.cluster.bindContext(ctx)
+	err := s.sendInEpoch(ctx, send)
+	for delay := time.Duration(0); errors.Is(err, ErrOutcomeUnknown) && isTransient(err); delay = repeatDelay {
+		if !sleepUnlessDone(ctx, delay) {
+			return newOutcomeError(ctx.Err(), context.Cause(ctx))
+		}
+		err = s.raiseEpoch(ctx)
+		if err == nil {
+			err = s.sendInEpoch(ctx, send)
+		}
+		if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+			if ctx.Err() != nil {
+				return newOutcomeError(ctx.Err(), context.Cause(ctx))
+			}
+			return newOutcomeError(err, nil)
+		}
+	}
+	return err
+}
+
+// sendInEpoch repeats send only after refusals. After an unknown outcome, later commands get a newer epoch.
+func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
+	for {
+		var epoch uint64
+		err := s.client.connection.sendRequest(ctx, false, func(ctx context.Context, l *link) error {
+			epoch = s.epoch.Load()
+			return send(ctx, coordinationpb.NewCoordinationClient(l), epoch)
+		})
+		if errors.Is(err, ErrOutcomeUnknown) {
+			s.advanceEpoch(epoch + 1)
+		}
+		if !hasReason(err, coordinationpb.Failure_REASON_STALE_EPOCH) {
+			return err
+		}
+		s.advanceEpoch(coordinationpb.GetFailure(err).Epoch)
+	}
+}
+
+func (s *Session) advanceEpoch(minEpoch uint64) {
+	for epoch := s.epoch.Load(); epoch < minEpoch && !s.epoch.CompareAndSwap(epoch, minEpoch); {
+		epoch = s.epoch.Load()
+	}
+}
+
+// raiseEpoch returns nil once no command whose outcome is unknown can take effect. Concurrent callers share one call.
+func (s *Session) raiseEpoch(ctx context.Context) error {
+	request := &coordinationpb.RaiseEpochRequest{Lease: s.leaseID, Epoch: s.epoch.Load()}
+	if s.epochSlot.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.epochSlot.Release(1)
+	if s.raisedEpoch >= request.Epoch {
+		return nil
+	}
+	response, err := s.client.coordination.RaiseEpoch(ctx, request)
+	if err == nil {
+		s.raisedEpoch = response.Epoch
+		s.advanceEpoch(response.Epoch)
+	}
+	return err
+}
+
+// findContender returns the lease's contender for name, or nil, and the revision of the read.
+func (s *Session) findContender(ctx context.Context, name string) (*coordinationpb.Contender, int64, error) {
+	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Lease: s.leaseID, OmitValues: true}
+	response, err := s.client.coordination.ListContenders(s.cluster.bindContext(ctx), request)
+	for _, contender := range response.GetContenders() {
+		if contender.Form == coordinationpb.ContenderForm_CONTENDER_FORM_COORDINATION {
+			return contender, response.Header.GetRevision(), nil
+		}
+	}
+	return nil, 0, err
+}
+
+func hasReason(err error, reason coordinationpb.Failure_Reason) bool {
+	return coordinationpb.GetFailure(err).GetReason() == reason
+}

@@ -1,0 +1,235 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/wire"
+)
+
+// lowLatencyMetadataKey asks a replica not to batch a stream's events.
+const lowLatencyMetadataKey = "quorate-low-latency"
+
+// watchSuspended is the watchID of a lock whose watch a server has ended. The next listing of its lease resumes it.
+const watchSuspended = -1
+
+// contenderWatcher follows the keys of all locks of a client on one stream. It delivers grants, and shortens the time
+// until a holder learns of a loss. No lock is extended because of it, so a stream that is stuck costs only time.
+// The client's mutex guards its fields.
+type contenderWatcher struct {
+	client *Client
+	// watches is indexed by watch IDs, which start at 1 and are never reused.
+	watches     map[int64]*contenderWatch
+	lastWatchID int64
+	isRunning   bool
+
+	// These are IDs for the current stream. A server answers creations in order, and a refusal carries no ID.
+	unsentCreations, unansweredCreations, unsentCancellations []int64
+	// requestSignal has capacity 1, and wakes the sender.
+	requestSignal chan struct{}
+}
+
+type contenderWatch struct {
+	lock *Lock
+	// isCreated refers to the current stream.
+	isCreated bool
+}
+
+// addLockLocked watches the lock's key after its verifiedRevision.
+func (w *contenderWatcher) addLockLocked(l *Lock) {
+	if l.ctx.Err() != nil {
+		return
+	}
+	w.lastWatchID++
+	l.watchID = w.lastWatchID
+	w.watches[l.watchID] = &contenderWatch{lock: l}
+	w.unsentCreations = append(w.unsentCreations, l.watchID)
+	w.wakeSender()
+	if !w.isRunning {
+		w.isRunning = true
+		go w.runStreams()
+	}
+}
+
+func (w *contenderWatcher) removeLockLocked(l *Lock) {
+	if watch := w.watches[l.watchID]; watch != nil && watch.isCreated {
+		w.unsentCancellations = append(w.unsentCancellations, l.watchID)
+		w.wakeSender()
+	}
+	delete(w.watches, l.watchID)
+}
+
+// suspendWatchLocked replaces a watch that has ended with err by listings.
+func (w *contenderWatcher) suspendWatchLocked(l *Lock, err error) {
+	delete(w.watches, l.watchID)
+	l.watchID = watchSuspended
+	if l.state == lockWaiting && outcome.IsWatchLimit(err) {
+		// Waiters that poll would add to the load of a server that is at its limit.
+		l.cancel(rpctypes.Error(err))
+		return
+	}
+	l.session.Load().requestVerificationLocked()
+}
+
+func (w *contenderWatcher) resumeWatchLocked(l *Lock) {
+	if l.watchID == watchSuspended {
+		w.addLockLocked(l)
+	}
+}
+
+func (w *contenderWatcher) wakeSender() {
+	select {
+	case w.requestSignal <- struct{}{}:
+	default:
+	}
+}
+
+// runStreams returns when a stream ends while no lock needs it, or when it is refused.
+func (w *contenderWatcher) runStreams() {
+	c := w.client
+	ctx := metadata.AppendToOutgoingContext(addWatchMetadata(c.connection.ctx), lowLatencyMetadataKey, "true")
+	err := c.connection.retryAttempts(ctx, true, w.followStream)
+	if err == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	w.isRunning = false
+	for _, watch := range w.watches {
+		w.suspendWatchLocked(watch.lock, err)
+	}
+}
+
+// prepareStream requests all watches anew. Without any, it ends the run.
+func (w *contenderWatcher) prepareStream() (isNeeded bool) {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	w.unsentCreations = nil
+	w.unansweredCreations = nil
+	w.unsentCancellations = nil
+	for id, watch := range w.watches {
+		watch.isCreated = false
+		w.unsentCreations = append(w.unsentCreations, id)
+	}
+	w.isRunning = len(w.watches) > 0
+	return w.isRunning
+}
+
+// followStream returns nil only if prepareStream has ended the run.
+func (w *contenderWatcher) followStream(ctx context.Context, l *link) error {
+	if !w.prepareStream() {
+		return nil
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := joinContexts(ctx, l.ctx)
+	defer cancel(nil)
+	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	sender.Go(func() { w.sendRequests(ctx, stream, l.cluster) })
+	isLoginSkipped := w.client.connection.isLoginSkipped(ctx)
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return errWatchStreamEnded
+		}
+		if err != nil {
+			return err
+		}
+		var cancelErr error
+		if response.Canceled && response.CancelReason != "" {
+			cancelErr = outcome.ConvertCancelReason(response.CancelReason)
+		}
+		// A server authorizes all watches of a stream with the token that opened it.
+		if cancelErr != nil && (hasStatus(cancelErr, outcome.TokenErrors...) ||
+			isLoginSkipped && hasStatus(cancelErr, rpctypes.ErrGRPCPermissionDenied)) {
+			return cancelErr
+		}
+		w.handleResponse(response, cancelErr)
+	}
+}
+
+func (w *contenderWatcher) sendRequests(ctx context.Context, stream etcdserverpb.Watch_WatchClient, c *cluster) {
+	for ctx.Err() == nil {
+		for _, request := range w.takeRequests(c) {
+			// Recv reports the cause of a failed Send.
+			_ = stream.Send(request)
+		}
+		select {
+		case <-w.requestSignal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// takeRequests returns the unsent requests for a stream of c.
+func (w *contenderWatcher) takeRequests(c *cluster) (requests []*etcdserverpb.WatchRequest) {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	for _, id := range w.unsentCancellations {
+		requests = append(requests, &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CancelRequest{
+			CancelRequest: &etcdserverpb.WatchCancelRequest{WatchId: id},
+		}})
+	}
+	for _, id := range w.unsentCreations {
+		watch := w.watches[id]
+		if watch == nil || watch.lock.sharedSession.cluster != c {
+			continue
+		}
+		w.unansweredCreations = append(w.unansweredCreations, id)
+		requests = append(requests, &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+			CreateRequest: &etcdserverpb.WatchCreateRequest{
+				WatchId: id, Key: []byte(watch.lock.Key), StartRevision: watch.lock.verifiedRevision + 1,
+			},
+		}})
+	}
+	w.unsentCreations = nil
+	w.unsentCancellations = nil
+	return requests
+}
+
+func (w *contenderWatcher) handleResponse(response *etcdserverpb.WatchResponse, cancelErr error) {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	id := response.WatchId
+	if response.Created && len(w.unansweredCreations) > 0 {
+		id = w.unansweredCreations[0]
+		w.unansweredCreations = w.unansweredCreations[1:]
+	}
+	switch watch := w.watches[id]; {
+	case watch == nil:
+		if response.Created && !response.Canceled {
+			w.unsentCancellations = append(w.unsentCancellations, id)
+			w.wakeSender()
+		}
+	case response.Canceled || response.CompactRevision > 0:
+		w.suspendWatchLocked(watch.lock, cancelErr)
+	default:
+		watch.isCreated = true
+		for _, event := range response.Events {
+			watch.lock.handleEventLocked(event.Kv)
+		}
+	}
+}
+
+func (l *Lock) handleEventLocked(keyValue *mvccpb.KeyValue) {
+	hasLease := keyValue.Lease == l.sharedSession.leaseID || l.ownSession != nil && keyValue.Lease == l.ownSession.leaseID
+	switch {
+	case keyValue.CreateRevision != l.Token:
+		_ = l.recordDeletionLocked()
+	case !hasLease:
+		_ = l.recordLossLocked(errKeyMoved)
+	default:
+		l.recordStateLocked(wire.FindEventState(keyValue.ProtoReflect().GetUnknown()), keyValue.ModRevision)
+	}
+}

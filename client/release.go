@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/api/coordinationpb"
+)
+
+// Unlock ends the context and releases the lock, so call it only when the work has stopped. After an error, the
+// client keeps trying, and the lock ends with its lease at the latest. Further calls return the same result.
+func (l *Lock) Unlock() error {
+	l.unlockOnce.Do(func() { l.unlockErr = l.releaseLock(ErrClosed, l.session.Load().getReleaseTimeout()) })
+	return l.unlockErr
+}
+
+// releaseLock ends the context with cause, and waits up to timeout for the release.
+func (l *Lock) releaseLock(cause error, timeout time.Duration) error {
+	l.cancel(cause)
+	l.client.mutex.Lock()
+	l.startReleaseLocked()
+	l.client.mutex.Unlock()
+	select {
+	case <-l.released:
+		return l.releaseErr
+	case <-time.After(timeout):
+		return fmt.Errorf("release %q: %w", l.Key, context.DeadlineExceeded)
+	}
+}
+
+// startReleaseLocked follows the end of the lock's context.
+func (l *Lock) startReleaseLocked() {
+	if l.state == lockReleasing {
+		return
+	}
+	l.state = lockReleasing
+	if l.watchTimer != nil {
+		l.watchTimer.Stop()
+	}
+	l.client.watcher.removeLockLocked(l)
+	go l.runRelease()
+}
+
+func (l *Lock) runRelease() {
+	l.transferMutex.Lock()
+	defer l.transferMutex.Unlock()
+	c := l.client
+	c.mutex.Lock()
+	mayHaveKey := !l.isKeyDeleted && (l.Token != 0 || l.isAcquireUnanswered)
+	c.mutex.Unlock()
+	// After a transfer without an answer, the key can have either lease.
+	if l.ownSession != nil {
+		l.releaseErr = l.ownSession.Close()
+	}
+	if mayHaveKey && l.session.Load() != l.ownSession {
+		l.releaseErr = errors.Join(l.releaseErr, l.releaseContender())
+	}
+	c.mutex.Lock()
+	l.leaveSharedLeaseLocked()
+	c.mutex.Unlock()
+	close(l.released)
+}
+
+// releaseContender returns when the key is gone or its lease is no longer renewed, because other locks keep that alive.
+func (l *Lock) releaseContender() error {
+	s := l.sharedSession
+	for s.finishedCtx.Err() == nil && l.sendRelease(s.finishedCtx) != nil {
+		// The release is rejected, as after the loss of a permission.
+		if s.retireIfUnused() {
+			return s.Close()
+		}
+		sleepUnlessDone(s.finishedCtx, s.scaleTTL(retryFraction))
+	}
+	if s.finishedCtx.Err() != nil {
+		return s.Close()
+	}
+	return nil
+}
+
+func (l *Lock) sendRelease(ctx context.Context) error {
+	s := l.sharedSession
+	token := l.Token
+	if token == 0 {
+		if err := s.raiseEpoch(ctx); err != nil {
+			return err
+		}
+		contender, _, err := s.findContender(ctx, l.Name)
+		if contender == nil {
+			return err
+		}
+		token = contender.Token
+	}
+	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+		request := &coordinationpb.ReleaseRequest{Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: token}
+		_, err := stub.Release(ctx, request)
+		return err
+	})
+}
+
+// retireIfUnused keeps new locks off the lease, and reports whether all its locks are being released.
+func (s *Session) retireIfUnused() (isUnused bool) {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.retireLeaseLocked()
+	for l := range s.locks {
+		if l.state != lockReleasing && l.session.Load() == s {
+			return false
+		}
+	}
+	return true
+}
+
+// deletePermanentKeys follows the end of the lease of locks. A put without a lease has made a key permanent if it
+// still exists without one.
+func (c *Client) deletePermanentKeys(ctx context.Context, locks []*Lock) error {
+	for chunk := range slices.Chunk(locks, namesPerRead) {
+		var reads []clientv3.Op
+		for _, l := range chunk {
+			reads = append(reads, clientv3.OpGet(l.Key))
+		}
+		response, err := c.Txn(ctx).Then(reads...).Commit()
+		if err != nil {
+			return err
+		}
+		for index, l := range chunk {
+			key := getKeyValue(response.Responses[index])
+			if key.GetCreateRevision() != l.Token || key.GetLease() != 0 {
+				continue
+			}
+			if err := c.connection.sendRequest(ctx, true, l.sendPermanentKeyDeletion); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Lock) sendPermanentKeyDeletion(ctx context.Context, server *link) error {
+	isPermanent := clientv3.Compare(clientv3.LeaseValue(l.Key), "=", clientv3.NoLease)
+	kv := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(server), nil)
+	_, err := kv.Txn(ctx).If(l.compareToken(), isPermanent).Then(clientv3.OpDelete(l.Key)).Commit()
+	return err
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/api/coordinationpb"
+)
+
+// renewer sends renewals on a connection of their own, where they do not wait behind the client's large responses.
+// A late renewal is hedged: it is also sent on the client's main connection, and then on new connections to other
+// endpoints. These connections need no probe, because each call names the cluster.
+type renewer struct {
+	connection *connection
+
+	mutex sync.Mutex
+	// primary is nil until a renewal needs it. alternative is nil unless a renewal was late on both other connections.
+	primary, alternative *link
+	// alternativeOpenTime is a readClock time. All leases share the alternative, which bounds the rate of handshakes.
+	alternativeOpenTime time.Duration
+	addressIndex        int
+}
+
+// renewal is the answer to one attempt.
+type renewal struct {
+	// sendTime is a readClock time.
+	sendTime time.Duration
+	response *coordinationpb.RenewResponse
+	err      error
+	// link is nil for the main connection.
+	link *link
+}
+
+// renewLease returns the first definite answer, or the cause of the end of s. It adds an attempt at every hedgeDelay.
+func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) renewal {
+	ctx, cancel := context.WithCancel(s.ctx)
+	answers := make(chan renewal)
+	primary := r.getPrimary(s.cluster)
+	primaryCtx, endPrimary := context.WithCancel(ctx)
+	go func() {
+		defer endPrimary()
+		r.renewOnLink(ctx, s, primary, answers)
+	}()
+	ticker := time.NewTicker(hedgeDelay)
+	defer ticker.Stop()
+	primaryFailed := primaryCtx.Done()
+	var attemptedAlternative *link
+	for isHedged := false; ; isHedged = true {
+		select {
+		case answer := <-answers:
+			go r.selectPrimary(ctx, cancel, primary, answer.link, answers, hedgeDelay)
+			return answer
+		case <-ctx.Done():
+			cancel()
+			return renewal{err: context.Cause(s.ctx)}
+		case <-primaryFailed:
+			primaryFailed = nil
+		case <-ticker.C:
+		}
+		if !isHedged {
+			go r.renewOnMainConnection(ctx, s, answers)
+		} else if alternative := r.getAlternative(s.cluster, hedgeDelay); alternative != attemptedAlternative {
+			attemptedAlternative = alternative
+			go r.renewOnLink(ctx, s, alternative, answers)
+		}
+	}
+}
+
+func (r *renewer) renewOnMainConnection(ctx context.Context, s *Session, answers chan<- renewal) {
+	var answer renewal
+	answer.err = r.connection.sendRequest(ctx, true, answer.buildSender(s.leaseID))
+	answer.deliverAnswer(ctx, answers)
+}
+
+// renewOnLink returns without an answer if l breaks.
+func (r *renewer) renewOnLink(ctx context.Context, s *Session, l *link, answers chan<- renewal) {
+	answer := renewal{link: l}
+	for delay := minRetryDelay; !l.isBroken.Load(); delay = min(2*delay, maxRetryDelay) {
+		answer.err = r.connection.sendAttempt(ctx, l, answer.buildSender(s.leaseID))
+		if isDefinite(answer.err) || errors.Is(answer.err, ErrUnsupportedServer) {
+			answer.deliverAnswer(ctx, answers)
+			return
+		}
+		if !sleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
+			return
+		}
+	}
+}
+
+func (a *renewal) buildSender(leaseID int64) sendFunc {
+	return func(ctx context.Context, l *link) (err error) {
+		a.sendTime = readClock()
+		a.response, err = coordinationpb.NewCoordinationClient(l).Renew(ctx, &coordinationpb.RenewRequest{Lease: leaseID})
+		return err
+	}
+}
+
+func (a *renewal) deliverAnswer(ctx context.Context, answers chan<- renewal) {
+	select {
+	case answers <- *a:
+	case <-ctx.Done():
+	}
+}
+
+// selectPrimary follows the first answer, which arrived on winner, and ends the other attempts by cancel. It keeps a
+// primary that answers within timeout too: after an election, all links answer at once and in any order.
+func (r *renewer) selectPrimary(
+	ctx context.Context, cancel context.CancelFunc, primary, winner *link, answers <-chan renewal, timeout time.Duration,
+) {
+	defer cancel()
+	hasAnswered := winner == primary
+	for deadline := readClock() + timeout; !hasAnswered && readClock() < deadline; {
+		select {
+		case answer := <-answers:
+			hasAnswered = answer.link == primary
+		case <-time.After(deadline - readClock()):
+		case <-ctx.Done():
+			return
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !hasAnswered && r.primary == primary {
+		retireLink(primary)
+		r.primary = nil
+		if winner == r.alternative {
+			r.primary = winner
+			r.alternative = nil
+		}
+	}
+	retireLink(r.alternative)
+	r.alternative = nil
+}
+
+// getPrimary opens a link to the endpoint of the main connection if it has none.
+func (r *renewer) getPrimary(c *cluster) *link {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.primary == nil || r.primary.cluster != c || r.primary.isBroken.Load() {
+		retireLink(r.primary)
+		address := r.connection.selector.current.Load().address
+		r.addressIndex = slices.Index(r.connection.addresses, address)
+		r.primary = r.openLink(c, address)
+	}
+	return r.primary
+}
+
+// getAlternative opens a link to the next endpoint unless the last one is younger than hedgeDelay.
+func (r *renewer) getAlternative(c *cluster, hedgeDelay time.Duration) *link {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The margin covers the jitter of the caller's ticker.
+	if r.alternative == nil || r.alternative.cluster != c || readClock()-r.alternativeOpenTime > hedgeDelay*3/4 {
+		retireLink(r.alternative)
+		r.addressIndex = (r.addressIndex + 1) % len(r.connection.addresses)
+		r.alternative = r.openLink(c, r.connection.addresses[r.addressIndex])
+		r.alternativeOpenTime = readClock()
+	}
+	return r.alternative
+}
+
+// openLink returns a link that connects at its first call, and is closed at the end of c.
+func (r *renewer) openLink(c *cluster, address string) *link {
+	l, err := newLink(address, r.connection.selector.buildCredentials())
+	if err != nil {
+		// The main connection reports an invalid address.
+		l = &link{}
+		l.isBroken.Store(true)
+	}
+	l.cluster = c
+	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	if err == nil {
+		context.AfterFunc(l.ctx, func() { l.channel.Close() })
+	}
+	return l
+}
+
+// retireLink closes l, which may be nil, after its outstanding renewals have had time to finish.
+func retireLink(l *link) {
+	if l != nil {
+		time.AfterFunc(probeTimeout, l.cancel)
+	}
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/api/coordinationpb"
+)
+
+// GetLease returns a lease for keys that must end with the lock. After Unlock, that lease does not exist.
+// If the lock shares its lease, the first call moves it to a new one, and waits for that until the lock ends.
+func (l *Lock) GetLease() clientv3.LeaseID {
+	if own := l.takeOwnLease(); own != nil {
+		return own.GetLease()
+	}
+	// Servers choose only positive IDs.
+	return -l.sharedSession.GetLease()
+}
+
+// DeferRevocation keeps the Client from revoking the lease of GetLease before Unlock, unless the lock's key is deleted.
+// It is for a caller that renews the lease itself if its work outlasts Context, and must precede the end of Context.
+func (l *Lock) DeferRevocation() {
+	l.client.mutex.Lock()
+	l.isRevocationDeferred = true
+	l.client.mutex.Unlock()
+	if own := l.takeOwnLease(); own != nil {
+		own.isRevocationDeferred.Store(true)
+	}
+}
+
+// takeOwnLease returns a session that no other lock uses, or nil if the lock has ended without one.
+func (l *Lock) takeOwnLease() *Session {
+	l.transferMutex.Lock()
+	defer l.transferMutex.Unlock()
+	c := l.client
+	c.mutex.Lock()
+	if l.ownSession == nil && l.state == lockHeld && len(l.sharedSession.locks) == 1 {
+		l.ownSession = l.sharedSession
+		l.ownSession.state = leaseExclusive
+	}
+	c.mutex.Unlock()
+	if l.ownSession != nil || l.ctx.Err() != nil {
+		return l.ownSession
+	}
+	if err := l.moveToNewLease(); err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		_ = l.recordLossLocked(lossError(fmt.Sprint("the lock key cannot move to a lease of its own: ", err)))
+	}
+	return l.ownSession
+}
+
+func (l *Lock) moveToNewLease() error {
+	c := l.client
+	own, err := c.NewSession(l.ctx)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	l.ownSession = own
+	own.locks[l] = struct{}{}
+	c.mutex.Unlock()
+	revision, err := l.sendTransfer(own)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	l.session.Store(own)
+	l.confirmedTime.Store(min(l.confirmedTime.Load(), own.renewalSendTime.Load()))
+	l.verifiedRevision = max(l.verifiedRevision, revision)
+	if own.ctx.Err() != nil {
+		l.cancel(context.Cause(own.ctx))
+	}
+	c.watcher.resumeWatchLocked(l)
+	return nil
+}
+
+// sendTransfer returns a revision at which the key was intact and had the lease of own.
+func (l *Lock) sendTransfer(own *Session) (revision int64, err error) {
+	s := l.sharedSession
+	err = s.sendCommand(l.ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
+			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, NewLease: own.leaseID,
+		})
+		revision = response.GetHeader().GetRevision()
+		return err
+	})
+	if !errors.Is(err, ErrOutcomeUnknown) {
+		return revision, err
+	}
+	// A repetition fails if the unanswered attempt has moved the key.
+	contender, revision, _ := own.findContender(l.ctx, l.Name)
+	if contender.GetToken() == l.Token && contender.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
+		return revision, nil
+	}
+	return 0, err
+}
