@@ -146,6 +146,8 @@ type FeedReply struct {
 	// Refusal is a watch's cancel_reason, or empty.
 	Refusal    string
 	TokenProof TokenProof
+	// UnchangedRevision, if not 0, says that the subscribed key has no event from it through the update's revision.
+	UnchangedRevision int64
 }
 
 // FeedGap is a range in etcd's convention.
@@ -189,7 +191,8 @@ func (r *FeedResponse) AppendPrefix(buffer []byte) []byte {
 	for _, reply := range r.Replies {
 		nested, offset := BeginMessage(buffer, 4)
 		nested = AppendBytes(AppendInt(AppendInt(nested, 1, reply.Revision), 2, reply.CompactRevision), 3, []byte(reply.Refusal))
-		buffer = EndMessage(reply.TokenProof.appendField(nested, 4), offset)
+		nested = AppendInt(reply.TokenProof.appendField(nested, 4), 5, reply.UnchangedRevision)
+		buffer = EndMessage(nested, offset)
 	}
 	for _, gap := range r.Gaps {
 		nested, offset := BeginMessage(buffer, 5)
@@ -213,7 +216,10 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 		case 4<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(reader.Bytes)
-			r.Replies = append(r.Replies, FeedReply{Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3]), TokenProof: decodeTokenProof(m.strings[4])})
+			r.Replies = append(r.Replies, FeedReply{
+				Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3]),
+				TokenProof: decodeTokenProof(m.strings[4]), UnchangedRevision: m.integers[5],
+			})
 		case 5<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(bytes.Clone(reader.Bytes))

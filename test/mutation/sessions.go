@@ -61,7 +61,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its client is confirmed", "internal/proxy/call_order.go",
-		"c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)", "true",
+		"!c.method.needsConfirmation() || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)", "true",
 		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{
@@ -81,7 +81,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"read passes a write that waits for its confirmation", "internal/proxy/call_order.go",
-		"if c.method.isRepeatable && !o.hasCalls() {", "if c.method.isRepeatable {",
+		"if !c.method.needsConfirmation() && !o.hasCalls() {", "if !c.method.needsConfirmation() {",
 		suite{packagePath: "./internal/proxy", testPattern: "ReadWaitsForUnconfirmedWrite"},
 	},
 	{

@@ -297,6 +297,10 @@ func (c *Client) receiveUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResp
 		}
 	}
 	for _, reply := range update.Replies[:min(len(update.Replies), len(c.sentSubscribes))] {
+		if revision < c.log.revision {
+			// The upstream is behind the log, and knows nothing about the revisions between them.
+			reply.UnchangedRevision = 0
+		}
 		c.receiveReply(flushQueue, reply, max(revision, c.log.revision)+1)
 	}
 	if c.sendResume(flushQueue); c.connection.hasResumed {

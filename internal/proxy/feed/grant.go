@@ -79,7 +79,9 @@ type watchedRange struct {
 	id int64
 	// From firstRevision on, the log has each event of the range or a gap in its place.
 	firstRevision int64
-	grants        []*grant
+	// unchangedRevision is 0, or a revision from which the range has no event below firstRevision.
+	unchangedRevision int64
+	grants            []*grant
 	// isBehindLog is set from a bulk fetch of evicted revisions until a page reaches the end of the log.
 	isBehindLog bool
 }
@@ -302,7 +304,7 @@ func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, 
 		c.sendGrantRequest(flushQueue, request)
 	default:
 		c.pendingCount--
-		g := c.addGrant(request.session, sent.subscription, firstRevision)
+		g := c.addGrant(request.session, sent.subscription, firstRevision, reply.UnchangedRevision)
 		request.done(flushQueue, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
 	}
 	c.releaseSubscription(flushQueue, sent.subscription)
@@ -318,11 +320,12 @@ func (c *Client) renewToken(flushQueue *rpc.FlushQueue, request *grantRequest, t
 	})
 }
 
-func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision int64) *grant {
+func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision, unchangedRevision int64) *grant {
 	watched := c.ranges[accepted.selector]
 	if watched == nil {
 		c.lastID++
 		watched = &watchedRange{selector: accepted.selector, id: c.lastID, firstRevision: firstRevision}
+		watched.unchangedRevision = unchangedRevision
 		c.ranges[accepted.selector] = watched
 	}
 	caller.wasAuthorized = true

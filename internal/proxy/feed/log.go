@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/kv"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -123,6 +124,11 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	c := r.client
 	c.mutex.Lock()
 	watched, log := c.findRange(query.Selector), c.log.blocks
+	if r.generation == c.generation && watched != nil && watched.isUnchangedFrom(query) {
+		r.page = watch.Page{Events: r.page.Events[:0], Next: kv.Position{Revision: watched.firstRevision}, IsTransient: true}
+		c.mutex.Unlock()
+		return &r.page, false
+	}
 	blocks, isComplete := c.log.listBlocks(query.From.Revision)
 	isInLog := r.generation == c.generation && watched != nil && isComplete && query.From.Revision >= watched.firstRevision
 	// Only a replica knows the positions inside a revision.
@@ -149,6 +155,38 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	watched.isBehindLog = watched.isBehindLog || (query.IsBulk && !isComplete)
 	allowsGaps := query.IsBulk && watched.isBehindLog && len(c.ranges) <= maxRangeCountForGaps && !waiter.HasLiveWatchers()
 	return c.fetchPage(flushQueue, query, allowsGaps, waiter)
+}
+
+// isUnchangedFrom reports whether query starts below w.firstRevision, and has no event until then.
+func (w *watchedRange) isUnchangedFrom(query watch.PageQuery) bool {
+	revision := query.From.Revision
+	return w.unchangedRevision != 0 && w.unchangedRevision <= revision && revision < w.firstRevision && !query.IsMeasurement
+}
+
+// FindUnchangedRevision extends what the upstream's reply has said of key by the blocks since.
+func (r *logReader) FindUnchangedRevision(key string, toRevision int64) int64 {
+	c := r.client
+	c.mutex.Lock()
+	watched := c.findRange(watch.Selector{Key: key})
+	if r.generation != c.generation || watched == nil || watched.unchangedRevision == 0 {
+		c.mutex.Unlock()
+		return 0
+	}
+	log := c.log.blocks
+	blocks, isComplete := c.log.listBlocks(watched.firstRevision)
+	c.mutex.Unlock()
+	if toRevision < watched.firstRevision {
+		return watched.unchangedRevision
+	}
+	if !isComplete {
+		return 0
+	}
+	query := watch.PageQuery{Selector: watch.Selector{Key: key}, From: kv.Position{Revision: watched.firstRevision}}
+	page := r.buildPage(&query, log, len(log)-len(blocks), toRevision)
+	if page == nil || page.EventCount > 0 || page.Next.Revision <= toRevision {
+		return 0
+	}
+	return watched.unchangedRevision
 }
 
 // cachePage returns a result of buildPage, or its cached copy. A stream with a small window takes only the start of a page at a time.

@@ -88,6 +88,8 @@ type Reader interface {
 	// ReadPage returns the page, or nil. If isLoading is set, waiter receives the result later.
 	// Any other nil page means that the query must be repeated after a delay.
 	ReadPage(flushQueue *rpc.FlushQueue, query PageQuery, toRevision int64, waiter PageWaiter) (page *Page, isLoading bool)
+	// FindUnchangedRevision returns a revision from which key has no event through toRevision, or 0. It loads nothing.
+	FindUnchangedRevision(key string, toRevision int64) int64
 	// ReleaseHistory reports that the shard has scanned through revision. It returns the time of the next call, or 0.
 	ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration)
 	Close()

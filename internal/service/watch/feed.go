@@ -148,6 +148,9 @@ func (f *feed) answerSubscribe(r *request) {
 		s.finishStream(err)
 		return
 	}
+	if err == nil && r.selector.End == "" {
+		f.keyReplies = append(f.keyReplies, keyReply{index: len(f.update.Replies), key: r.selector.Key})
+	}
 	f.update.Replies = append(f.update.Replies, wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal), TokenProof: proof})
 	f.markDirty()
 }

@@ -57,11 +57,28 @@ type feedOutput struct {
 	hasUpdate, isDirty bool
 	// update collects the content of the next message.
 	update wire.FeedResponse
+	// keyReplies lists the elements of update.Replies that accept a single key.
+	keyReplies []keyReply
 	// sentRevision is that of the previous update.
 	sentRevision int64
 	// unsent is the remainder of an incomplete message. It lies in unsentPage, which the shard holds.
 	unsent     []byte
 	unsentPage *Page
+}
+
+type keyReply struct {
+	index int
+	key   string
+}
+
+// setUnchangedRevisions saves the proxy the fetch for a watch that starts after its key's last change, as a lock's waiter does.
+func (f *feed) setUnchangedRevisions() {
+	for _, reply := range f.keyReplies {
+		revision := f.stream.shard.reader.FindUnchangedRevision(reply.key, f.update.Header.Revision)
+		f.update.Replies[reply.index].UnchangedRevision = revision
+	}
+	f.stream.shard.remainingCost -= len(f.keyReplies)
+	f.keyReplies = nil
 }
 
 func (f *feed) markDirty() {
@@ -152,6 +169,7 @@ func (f *feed) flushFeed() bool {
 	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
 	f.update.Header.Revision = cmp.Or(f.replayRevision, owner.position) - 1
 	f.sentRevision = f.update.Header.Revision
+	f.setUnchangedRevisions()
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
 	f.dropEvents()

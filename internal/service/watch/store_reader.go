@@ -91,6 +91,18 @@ func (r *storeReader) ScanEvents(fromRevision, toRevision int64, visitor Visitor
 	}
 }
 
+func (r *storeReader) FindUnchangedRevision(key string, toRevision int64) int64 {
+	view, err := r.store.OpenView(toRevision)
+	if err != nil {
+		return 0
+	}
+	defer view.Close()
+	if keyValue, isFound := view.Get([]byte(key)); isFound {
+		return keyValue.ModRevision + 1
+	}
+	return 0
+}
+
 func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration) {
 	compactRevision, totalBytes := r.store.GetCompactRevision(), r.store.GetTotalHistoryBytes()
 	// Under heavy writes the views rotate early, so that a shard that keeps up needs no reset.
