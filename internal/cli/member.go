@@ -38,6 +38,7 @@ func newMemberCommand() *cobra.Command {
 	}
 	addSubcommand("list", "List the members", func(context.Context, *memberAdmin, []string) error { return nil })
 
+	const learnerUsage = "the new member stays a learner, which serves clients but does not vote"
 	var isLearnerOnly bool
 	addSubcommand("add NAME HOST:PEERPORT", "Add a learner, wait until it has caught up, and make it a voter",
 		func(ctx context.Context, admin *memberAdmin, arguments []string) error {
@@ -46,7 +47,7 @@ func newMemberCommand() *cobra.Command {
 				return err
 			}
 			return admin.promoteWhenReady(ctx, added)
-		}).Flags().BoolVar(&isLearnerOnly, "learner", false, "only add the learner, which serves clients but does not vote")
+		}).Flags().BoolVar(&isLearnerOnly, "learner", false, learnerUsage)
 
 	addSubcommand("promote MEMBER", "Wait until a learner has caught up, and make it a voter",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
@@ -64,7 +65,7 @@ func newMemberCommand() *cobra.Command {
 	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member",
 		func(ctx context.Context, admin *memberAdmin, arguments []string) error {
 			return replaceMember(ctx, admin, arguments[0], netaddr.StripScheme(arguments[1]), isLearnerOnly)
-		}).Flags().BoolVar(&isLearnerOnly, "learner", false, "MEMBER is a learner, so a repetition of the completed command succeeds")
+		}).Flags().BoolVar(&isLearnerOnly, "learner", false, learnerUsage)
 	return root
 }
 
