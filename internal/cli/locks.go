@@ -21,6 +21,8 @@ type lockJSON struct {
 	RemainingTTLSeconds int64          `json:"remaining_ttl_seconds"`
 	Holder              *keyValueJSON  `json:"holder"`
 	Waiters             []keyValueJSON `json:"waiters"`
+	IsBroken            bool           `json:"broken"`
+	HasTwoHolders       bool           `json:"held_in_both_forms"`
 }
 
 // lockListing is the locks under a prefix at one revision.
@@ -66,6 +68,8 @@ func (l lockListing) convertToJSON() []lockJSON {
 			FencingToken:        state.Holder.GetCreateRevision(),
 			RemainingTTLSeconds: l.RemainingSeconds[state.Holder.GetLease()],
 			Waiters:             []keyValueJSON{},
+			IsBroken:            state.IsBroken(),
+			HasTwoHolders:       state.HasTwoHolders,
 		}
 		if state.Holder != nil {
 			converted[index].Holder = new(convertKeyValue(state.Holder, true))
@@ -81,9 +85,18 @@ func (l lockListing) printTable(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
 	table := newTableWriter(buffered)
 	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tTTL\tOWNER")
-	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue) {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%ds\t%.60s\n", quoteUnprintable(name), kind, key.CreateRevision,
-			formatLease(key.Lease), waiterCount, l.RemainingSeconds[key.Lease], quoteUnprintable(key.Value))
+	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue, notes []string) {
+		lease, ttl := "-", "-"
+		if key.Lease != 0 {
+			lease = formatLease(key.Lease)
+			ttl = fmt.Sprintf("%ds", l.RemainingSeconds[key.Lease])
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%.60s",
+			quoteUnprintable(name), kind, key.CreateRevision, lease, waiterCount, ttl, quoteUnprintable(key.Value))
+		for _, note := range notes {
+			fmt.Fprintf(table, " [%s]", note)
+		}
+		fmt.Fprintln(table)
 	}
 	for _, state := range l.States {
 		kind := "key"
@@ -91,10 +104,14 @@ func (l lockListing) printTable(output io.Writer) error {
 			kind = "queue"
 		}
 		if state.Holder != nil {
-			printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder)
+			printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder, state.ListNotes())
 		}
 		for _, waiter := range state.Waiters {
-			printRow(state.Name, "waiter", "-", waiter)
+			var notes []string
+			if waiter.Lease == 0 {
+				notes = []string{lock.NoLeaseNote}
+			}
+			printRow(state.Name, "waiter", "-", waiter, notes)
 		}
 	}
 	return cmp.Or(table.Flush(), buffered.Flush())

@@ -27,9 +27,12 @@ const RewrittenCreatorID CreatorID = 2
 // That client may hold the lock without another write, and deletes the key itself, so no failed call withdraws it.
 const ClientCreatorID CreatorID = 3
 
+// RecordedCreatorID marks a version that a call has written from cluster version 5, where apply records the calls of each key.
+const RecordedCreatorID CreatorID = 4
+
 const callNumberBits = 32
 
-// NewCreatorID returns the ID of a call on memberID. callNumber must exceed ClientCreatorID.
+// NewCreatorID returns the ID of a call on memberID. callNumber must exceed RecordedCreatorID.
 func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
 	return CreatorID(memberID<<callNumberBits|uint64(callNumber)) & MaxCreatorID
 }

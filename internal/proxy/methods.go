@@ -9,6 +9,7 @@ import (
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // method describes how the calls of one RPC are forwarded. Its zero values are safe for an RPC that this release does not know.
@@ -69,6 +70,7 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 		&method{path: wire.ListLeasedKeysMethod, isRepeatable: true},
 		&method{path: pb.Lease_LeaseTimeToLive_FullMethodName, isRepeatable: true},
 		&method{path: pb.Lease_LeaseLeases_FullMethodName, isRepeatable: true},
+		&method{path: lockcallpb.LockCalls_Leave_FullMethodName, isRepeatable: true, isIndependent: true},
 		&method{path: wire.RenewTokenMethod, isRepeatable: true, isIndependent: true},
 		&method{path: wire.IssueRenewalTokenMethod, isRepeatable: true, isIndependent: true},
 		&method{path: pb.Auth_Authenticate_FullMethodName, isRepeatable: true, isIndependent: true, convertError: outcome.ConvertLoginError},

@@ -153,7 +153,7 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 	p.localConn = grpcbridge.NewLocalConn(router)
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
 	p.locks = lock.Register(router, p.localConn, p.options.OutputBudget, nil)
-	p.locks.RefuseUnderOverload(router)
+	p.locks.RegisterWaitingCalls(router, 0)
 	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
 	p.revocations.proxy = p
 	batchrpc.FetchRevocationsMethod.RegisterHandler(router, p.revocations.answerFetch)

@@ -119,6 +119,7 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	config.Logger.Info("serving clients", "address", config.Listen)
 	go memory.CollapsePages()
 	successors := make(chan net.Conn, 1)
+	removeSecretFile := p.superviseLockCalls()
 	if listeners.waitForPredecessor(ctx) {
 		p.inheritWrites(listeners.predecessor != nil)
 		go func() {
@@ -133,11 +134,14 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	case <-ctx.Done():
 	}
 	p.successorCount.Add(1)
-	p.locks.Shutdown()
+	p.locks.BeginDrain()
 	// A proxy can start as soon as the client listener is closed, and then needs the control socket too.
 	closeListeners(listeners.control)
 	// The timeout covers a failover.
 	server.Drain(unavailableTimeout)
+	if p.locks.Shutdown() {
+		removeSecretFile()
+	}
 }
 
 // newOutputBudget leaves most of the memory for requests, watches and garbage. Any separate call must fit.

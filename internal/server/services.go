@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
 	"quorate/internal/service/lock"
@@ -14,6 +16,7 @@ import (
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // registerServices adds every gRPC service and HTTP path of the client port, and returns their cleanup.
@@ -45,10 +48,9 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
-	s.locks.SetMemberID(uint64(s.replica.GetStatus().MemberID), func() uint32 { return uint32(s.replica.GetMachine().GetVersion()) })
-	s.locks.RefuseUnderOverload(router)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)
+	rpc.RegisterMethod(router, lockcallpb.LockCalls_Leave_FullMethodName, backend.LeaveLockCalls)
 	gateway.RegisterHealth(router, checkReady)
 
 	gateway.Register(mux, localConn, s.outputBudget, s.coreCount, checkReady)
@@ -56,6 +58,9 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
 		Peers: s.transport, LocalConn: localConn, ListCertificates: s.listCertificates, QuotaBytes: s.config.QuotaBytes,
 	})
+	// monitor.Register measures the raw handlers that precede it, and the duration of a wait is no latency.
+	s.locks.RegisterWaitingCalls(router, uint64(s.replica.GetStatus().MemberID))
+	go s.dropFormerLockCalls(watchCtx, backend)
 	if s.config.EnablePprof {
 		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))
 	}
@@ -63,11 +68,25 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	return stopWatches
 }
 
+// dropFormerLockCalls does not wait for a check of the readiness, which may never come.
+func (s *server) dropFormerLockCalls(ctx context.Context, backend *api.Backend) {
+	const retryInterval = 100 * time.Millisecond
+	for s.checkReady(ctx, backend) != nil {
+		if !clock.SleepUnlessDone(ctx, retryInterval) {
+			return
+		}
+	}
+}
+
 // checkReady takes a read barrier, unless it is certain to wait, or the replica counts as down.
+// A replica is not ready while the Lock calls of its earlier process wait.
 func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 	err := errors.New("not ready")
 	if s.replica.HasLeader() && s.replica.IsVerified() && !s.replica.GetStatus().IsDiskStalled {
 		if err = s.replica.WaitForReadBarrier(ctx); err == nil {
+			err = backend.DropFormerLockCalls(ctx, s.locks.GetProcessSecret())
+		}
+		if err == nil {
 			return nil
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// caller that does not expire and is valid only for batched renewals, or "" while auth is disabled.
 	IssueRenewalTokenMethod = "/quorate.v1.Auth/IssueRenewalToken"
 	// ListLeasedKeysMethod takes a RangeRequest with key and range_end. It returns a RangeResponse with those
-	// keys that have a lease, in no particular order, and with RemainingTTLField for each of their leases.
+	// keys that have a lease or are contenders, in no particular order, and with RemainingTTLField for each of their leases.
 	ListLeasedKeysMethod = "/quorate.v1.Locks/ListLeasedKeys"
 	// BreakLockMethod takes a LeaderKey with a lock's name and its holder's token. It deletes the holder's key, logs that,
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
@@ -65,7 +65,7 @@ const (
 const ReceiptField = 20818
 
 // ContenderStatusField extends a KeyValue with a kv.ContenderStatus other than kv.ContenderByLease.
-// Only a range with a KeySelection and ListLeasedKeysMethod return it.
+// Only a range with a KeySelection and ListLeasedKeysMethod return it, and the kv.ContenderState as in a watch event.
 const ContenderStatusField = 20819
 
 // DecodeContenderStatus returns the ContenderStatusField among the fields of a KeyValue.
@@ -77,7 +77,8 @@ func DecodeContenderStatus(fields []byte) kv.ContenderStatus {
 // only if the RangeRequest has the same ID in this field, so that a reader cannot search offline for the secret of an ID.
 const CreatorIDField = 20840
 
-// RequireWritePermissionField is a bool in a RangeRequest, which then also needs the permission to write its range.
+// RequireWritePermissionField is a bool in a RangeRequest, which then also needs the permission to write its range,
+// and returns the kv.ContenderState of its keys.
 // A transaction, an earlier release and other servers ignore it.
 const RequireWritePermissionField = 20841
 

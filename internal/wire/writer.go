@@ -105,6 +105,7 @@ func AppendKeyValue(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
 // AppendKeyValueWithStatus is AppendKeyValue with ContenderStatusField and CreatorIDField. Events must have neither, because proxies encode them anew.
 func AppendKeyValueWithStatus(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
 	status := AppendExtension(AppendExtension(nil, ContenderStatusField, uint64(keyValue.ContenderStatus)), CreatorIDField, uint64(keyValue.CreatorID))
+	status = AppendExtension(status, contenderStateTag>>3, uint64(keyValue.ContenderState))
 	buffer = append(appendKeyValueHead(buffer, number, keyValue, len(status)), keyValue.Value...)
 	return append(AppendInt(buffer, 6, keyValue.Lease), status...)
 }

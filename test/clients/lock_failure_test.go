@@ -124,15 +124,15 @@ func TestCanceledCallKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
 		holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
 		var cancels [2]context.CancelFunc
 		var results [2]<-chan lockResult
+		clients := []*clientv3.Client{c.Replicas[0].NewClient(), c.Replicas[1].NewClient()}
 		for index := range 2 {
 			var ctx context.Context
 			ctx, cancels[index] = context.WithCancel(t.Context())
-			results[index] = startWaiter(t, ctx, c.Replicas[index].NewClient(), name, leaseID)
+			results[index] = startWaiter(t, ctx, clients[index], name, leaseID)
 		}
 		waitForKeyVersion(t, client, key, 2)
 		cancels[canceledIndex]()
-		// The deletion of a shared key is due after 800 ms.
-		time.Sleep(1200 * time.Millisecond)
+		requireCanceledCallLeaves(t, clients[canceledIndex], name)
 		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 		if token := requireGrant(t, results[1-canceledIndex]).Header.Revision; token != holder.Header.Revision+1 {
 			t.Fatalf("token is %d, expected the key's first position %d", token, holder.Header.Revision+1)
@@ -184,8 +184,7 @@ func TestShutdownFailsNoLockCallWithinItsFirstSecond(t *testing.T) {
 	}
 }
 
-func TestKnownIssueProxyShutdownFailsLockCallWithinItsFirstSecond(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestProxyShutdownFailsNoLockCallWithinItsFirstSecond(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, proxy := c.NewClient(), c.StartProxy()
@@ -202,17 +201,11 @@ func TestKnownIssueProxyShutdownFailsLockCallWithinItsFirstSecond(t *testing.T) 
 func TestLeaderDeletesKeysOfOldCallsBeforeHandover(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	client, proxy := c.NewClient(), c.StartProxy()
-	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
-	// The key of a repeated call is deleted after 800 ms, which is much longer than a handover.
-	leaseID := grantLease(t, client)
-	startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
-	proxy.Kill()
 	leader := c.WaitForLeader()
 	follower := c.ListReplicasExcept(leader)[0]
-	client = follower.NewClient()
-	startWaiter(t, t.Context(), leader.NewClient(), "job", leaseID)
-	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
+	client := follower.NewClient()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	startWaiter(t, t.Context(), leader.NewClient(), "job", grantLease(t, client))
 	// Only a call that has lasted for 1 s fails at the start of the shutdown.
 	time.Sleep(time.Second)
 	getTerm := func() uint64 {
@@ -233,8 +226,7 @@ func TestLeaderDeletesKeysOfOldCallsBeforeHandover(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShutdownOfAllReplicasLeavesKeyOfLockCall(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestRestartOfAllReplicasDeletesKeyOfLockCall(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	client := c.WaitForLeader().NewClient()

@@ -12,13 +12,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/lock"
 	"quorate/internal/testutil"
+	"quorate/internal/wire/lockcallpb"
 	"quorate/test/cluster"
 )
 
@@ -32,11 +32,11 @@ func (c faultyConn) Invoke(ctx context.Context, method string, request, response
 	return c.injectFault(method, func() error { return c.ClientConnInterface.Invoke(ctx, method, request, response, options...) })
 }
 
-// requireFailedLockIsWithdrawn calls a Lock service of this process, whose calls to the cluster pass through injectFault.
+// requireFailedLockIsWithdrawn calls Lock as at cluster version 4, in a service whose calls to the cluster pass through injectFault.
 func requireFailedLockIsWithdrawn(t *testing.T, client *clientv3.Client, name string, leaseID int64, injectFault func(method string, invoke func() error) error) {
 	t.Helper()
 	service := lock.Register(grpc.NewServer(), faultyConn{client.ActiveConnection(), injectFault}, budget.New(1<<20), func() string { return "" })
-	if response, err := service.Lock(testutil.NewContext(t), &v3lockpb.LockRequest{Name: []byte(name), Lease: leaseID}); err == nil {
+	if response, err := service.LockAtVersion4(testutil.NewContext(t), &lockcallpb.JoinRequest{Name: []byte(name), Lease: leaseID}); err == nil {
 		t.Fatalf("Lock returned %v, expected the injected error", response)
 	}
 	// Shutdown waits for the withdrawal.
@@ -63,28 +63,44 @@ func TestLockWithLostOutcomeLeavesQueue(t *testing.T) {
 	requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
 
 	service := lock.Register(grpc.NewServer(), faultyConn{client.ActiveConnection(), loseFirstOutcome()}, budget.New(1<<20), nil)
-	_, err := service.Lock(t.Context(), &v3lockpb.LockRequest{Name: []byte("job"), Lease: holderLease})
+	_, err := service.LockAtVersion4(t.Context(), &lockcallpb.JoinRequest{Name: []byte("job"), Lease: holderLease})
 	if service.Shutdown(); !isLockHeld(t, client, holder) {
 		t.Errorf("a repeated call that returned %v released the lock of the first", err)
 	}
 }
 
-func TestLockThatLosesAccessAfterAdoptionLeavesQueue(t *testing.T) {
+// A stock client may wait on such a key, or hold the lock with it.
+func TestFailedCallKeepsKeyThatNoCallCreated(t *testing.T) {
 	t.Parallel()
 	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
 	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
-	leaseID := grantLease(t, client)
-	testutil.RequireResult(client.Put(t.Context(), fmt.Sprintf("job/%x", leaseID), "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
-	// The second write adopts the key.
-	var writeCount atomic.Int64
-	requireFailedLockIsWithdrawn(t, client, "job", leaseID, func(method string, invoke func() error) error {
-		if method == pb.KV_Txn_FullMethodName {
-			writeCount.Add(1)
-		} else if writeCount.Load() >= 2 {
-			return rpctypes.ErrGRPCPermissionDenied
+	service := lock.Register(grpc.NewServer(), client.ActiveConnection(), budget.New(1<<20), func() string { return "" })
+	for _, isVersion4 := range []bool{false, true} {
+		leaseID := grantLease(t, client)
+		key := fmt.Sprintf("job/%x", leaseID)
+		testutil.RequireResult(client.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		if isVersion4 {
+			go func() { _, _ = service.LockAtVersion4(ctx, &lockcallpb.JoinRequest{Name: []byte("job"), Lease: leaseID}) }()
+		} else {
+			startWaiter(t, ctx, client, "job", leaseID)
 		}
-		return invoke()
-	})
+		waitForKeyVersion(t, client, key, 2)
+		cancel()
+	}
+	service.Shutdown()
+	requireCanceledCallLeaves(t, client, "job")
+	requireKeyCount(t, t.Context(), client, "job/", 3)
+}
+
+// requireCanceledCallLeaves returns once a further call has left, and so have the calls that client canceled earlier.
+func requireCanceledCallLeaves(t *testing.T, client *clientv3.Client, name string) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	leaseID := grantLease(t, client)
+	startWaiter(t, ctx, client, name, leaseID)
+	cancel()
+	cluster.WaitForKeyCount(t, client, fmt.Sprintf("%s/%x", name, leaseID), 0)
 }
 
 func TestShutdownKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
@@ -94,7 +110,6 @@ func TestShutdownKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
 	holder, leaseID := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), grantLease(t, client)
 	remaining := startWaiter(t, t.Context(), client, "job", leaseID)
 	startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
-	// The proxy's call now owns the key.
 	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
 	proxy.Stop()
 	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
@@ -128,7 +143,7 @@ func TestWithdrawalKeepsKeyThatStockClientHasTaken(t *testing.T) {
 			return invoke()
 		}}, budget.New(1<<20), nil)
 		go func() {
-			_, _ = service.Lock(ctx, &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(session.Lease())})
+			_, _ = service.LockAtVersion4(ctx, &lockcallpb.JoinRequest{Name: []byte(name), Lease: int64(session.Lease())})
 		}()
 		<-isQueued
 		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
@@ -140,9 +155,7 @@ func TestWithdrawalKeepsKeyThatStockClientHasTaken(t *testing.T) {
 	}
 }
 
-// The replica of the canceled call cannot tell a paused process from one that has died, whose key must not stay.
-func TestKnownIssueCanceledCallDeletesKeyOfPausedCall(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestCanceledCallKeepsKeyOfPausedCall(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, proxy := c.NewClient(), c.StartProxy()
@@ -177,17 +190,14 @@ func requireStockMutexKeepsKey(t *testing.T, isCallFirst bool) {
 	defer session.Close()
 	holder, results := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
-	// The call has adopted the key at this version.
-	keyVersion := int64(2)
 	if isCallFirst {
 		startWaiter(t, ctx, c.StartProxy().NewClient(), "job", int64(session.Lease()))
-		keyVersion++
 	}
 	go func() { results <- concurrency.NewMutex(session, "job").Lock(t.Context()) }()
 	if cluster.WaitForKeyCount(t, client, "job/", 2); !isCallFirst {
 		startWaiter(t, ctx, client, "job", int64(session.Lease()))
 	}
-	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", session.Lease()), keyVersion)
+	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", session.Lease()), 2)
 	cancel()
 	time.Sleep(200 * time.Millisecond)
 	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
@@ -237,7 +247,7 @@ func TestLockThatLosesOutcomeAndAccessIsReleased(t *testing.T) {
 		for name, leaseID := range map[string]int64{"jobs/free": grantLease(t, root), "jobs/held": heldLeaseID} {
 			conn := &expiringConn{ClientConnInterface: anonymous.ActiveConnection(), workerConn: logInUser(t, c, "worker").ActiveConnection()}
 			service := lock.Register(grpc.NewServer(), conn, budget.New(1<<20), issueCleanupToken)
-			if response, err := service.Lock(testutil.NewContext(t), &v3lockpb.LockRequest{Name: []byte(name), Lease: leaseID}); err == nil {
+			if response, err := service.LockAtVersion4(testutil.NewContext(t), &lockcallpb.JoinRequest{Name: []byte(name), Lease: leaseID}); err == nil {
 				t.Fatalf("Lock returned %v, expected the injected error", response)
 			}
 			service.Shutdown()
@@ -264,11 +274,7 @@ func (c *expiringConn) Invoke(ctx context.Context, method string, request, respo
 
 func TestMemberRemovalDeletesKeysOfWaitingCalls(t *testing.T) { requireRemovalDeletesWaiter(t, false) }
 
-// The removal cannot tell whether the earlier call still waits, as in TestMemberRemovalKeepsKeyOfPausedCall.
-func TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall(t *testing.T) {
-	testutil.ExpectFailure(t)
-	requireRemovalDeletesWaiter(t, true)
-}
+func TestMemberRemovalDeletesKeyOfRepeatedCall(t *testing.T) { requireRemovalDeletesWaiter(t, true) }
 
 func TestMemberRemovalKeepsKeyOfPausedCall(t *testing.T) {
 	t.Parallel()
@@ -296,13 +302,12 @@ func TestMemberRemovalKeepsKeysOfCallsOnOtherReplica(t *testing.T) {
 	leader := c.WaitForLeader()
 	client, removed := leader.NewClient(), c.ListReplicasExcept(leader)[0]
 	holder, removedClient := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), removed.NewClient()
-	// The two calls of a lease write their key in turns, so the removed replica owns about half of the keys.
 	var waiters []<-chan lockResult
 	for range 8 {
 		leaseID := grantLease(t, client)
 		waiters = append(waiters, startWaiter(t, t.Context(), client, "job", leaseID))
 		startWaiter(t, t.Context(), removedClient, "job", leaseID)
-		waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2+int64(len(waiters)%2))
+		waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
 	}
 	removeReplica(t, c, leader, removed)
 	for _, waiter := range waiters {
@@ -330,7 +335,7 @@ func requireRemovalDeletesWaiter(t *testing.T, isRepeatedCall bool) {
 	leaseID := grantLease(t, client)
 	key, keyVersion := fmt.Sprintf("job/%x", leaseID), int64(1)
 	if isRepeatedCall {
-		testutil.RequireResult(client.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+		startWaiter(t, t.Context(), removed.NewClient(), "job", leaseID)
 		keyVersion++
 	}
 	waiter := startWaiter(t, t.Context(), removed.NewClient(), "job", leaseID)

@@ -12,17 +12,9 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestShutdownWaitsWhileWithdrawalsSucceed(t *testing.T) { stopProxyWithWaiters(t, 6) }
-
-func TestKnownIssueShutdownLeavesKeysAfterItsTimeLimit(t *testing.T) {
-	testutil.ExpectFailure(t)
-	stopProxyWithWaiters(t, 40)
-}
-
-func stopProxyWithWaiters(t *testing.T, waitersPerLock int) {
+func TestShutdownDeletesKeysOfThousandsOfCallsBehindSlowLink(t *testing.T) {
 	t.Parallel()
-	// A proxy with one core withdraws lockCount keys at once, which takes about a second at this delay.
-	const lockCount, responseDelay = 128, 300 * time.Millisecond
+	const lockCount, waitersPerLock, responseDelay = 128, 40, 300 * time.Millisecond
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.Context()
 	c.ProxyCommandPrefix = []string{"env", "GOMAXPROCS=1"}
 	backend := &cluster.Backend{Address: c.StartProxy().ClientAddress}

@@ -142,7 +142,6 @@ func testLockFailsRevokedWaiter(t *testing.T, client *clientv3.Client, name stri
 func testLockRemovesCanceledWaiter(t *testing.T, client *clientv3.Client, name string) {
 	holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	// Each replica's tracker is started by one of the canceled calls.
 	for range 6 {
 		startWaiter(t, ctx, client, name, grantLease(t, client))
 	}
@@ -172,12 +171,12 @@ func testLockCanceledRetry(t *testing.T, client *clientv3.Client, name string) {
 		cancel()
 	}
 
-	// The canceled retry of a call that still waits does remove the key.
+	// A key that no call was granted leaves with the last of its calls.
 	waiterKey := fmt.Sprintf("%s/%x", name, waiterLease)
-	created := testutil.RequireResult(client.Put(t.Context(), waiterKey, "", clientv3.WithLease(clientv3.LeaseID(waiterLease))))(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	startWaiter(t, ctx, client, name, waiterLease)
-	<-client.Watch(ctx, waiterKey, clientv3.WithRev(created.Header.Revision+1))
+	startWaiter(t, ctx, client, name, waiterLease)
+	waitForKeyVersion(t, client, waiterKey, 2)
 	cancel()
 	cluster.WaitForKeyCount(t, client, waiterKey, 0)
 	if !isLockHeld(t, client, holder) {
@@ -299,7 +298,7 @@ func TestLockUsesCallerPermissions(t *testing.T) {
 		t.Errorf("error outside the permitted range is %v, expected PermissionDenied", err)
 	}
 
-	// The worker's credentials start the shared tracker. Their end must not affect root's call.
+	// The end of the worker's access must not affect root's call.
 	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
 	revoked := startWaiter(t, t.Context(), worker, "jobs/a", leaseID)
 	last := startWaiter(t, t.Context(), root, "jobs/a", grantLease(t, root))

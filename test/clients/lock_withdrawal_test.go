@@ -77,12 +77,13 @@ func TestProxyWithdrawsRepeatedCallAfterTokenRevocation(t *testing.T) {
 	testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
 	client, leaseID := host.NewClient(), grantLease(t, root)
 	ctx, key := logInWithToken(t, client, "worker"), fmt.Sprintf("jobs/a/%x", leaseID)
-	testutil.RequireResult(root.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
-	waiter := make(chan error, 1)
-	go func() {
-		_, err := callLock(ctx, client, "jobs/a", leaseID)
-		waiter <- err
-	}()
+	waiter := make(chan error, 2)
+	for range cap(waiter) {
+		go func() {
+			_, err := callLock(ctx, client, "jobs/a", leaseID)
+			waiter <- err
+		}()
+	}
 	waitForKeyVersion(t, root, key, 2)
 	host.Pause()
 	for range 2 {
@@ -208,8 +209,7 @@ func TestWaiterBehindAnotherUserEndsWithItsAccess(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCanceledCallDeletesSharedKeyAfterSlowElection(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestCanceledCallKeepsSharedKeyAfterSlowElection(t *testing.T) {
 	t.Parallel()
 	const waiterCount = 40
 	c, ctx := cluster.Start(t, cluster.Options{Flags: []string{"--read-mode", "lease"}}), testutil.NewContext(t)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
@@ -19,8 +20,8 @@ func TestBlockedCallsAreLimitedToShareOfTheirClient(t *testing.T) {
 	heavy, other, results := c.NewClient(), c.NewClient(), make(chan error, callCount)
 	for range callCount {
 		// The call sends no request, so it blocks unless it is refused.
-		stream := testutil.RequireResult(heavy.ActiveConnection().NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, v3lockpb.Lock_Lock_FullMethodName))(t)
-		go func() { results <- stream.RecvMsg(new(v3lockpb.LockResponse)) }()
+		stream := testutil.RequireResult(heavy.ActiveConnection().NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, v3electionpb.Election_Leader_FullMethodName))(t)
+		go func() { results <- stream.RecvMsg(new(v3electionpb.LeaderResponse)) }()
 	}
 	requireRefusal(t, <-results, "output memory limit of 32 MiB")
 	request := &v3lockpb.LockRequest{Name: make([]byte, 32<<10), Lease: int64(testutil.RequireResult(other.Grant(ctx, 3600))(t).ID)}

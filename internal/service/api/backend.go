@@ -79,11 +79,13 @@ type Backend struct {
 	_            cacheline.Padding
 	pendingReads readLimit
 	// authChanges bounds the pending auth changes by auth.State.EstimateChangedBytes.
-	authChanges     *semaphore.Weighted
-	readCores       coreQueue
-	timeSliceCount  atomic.Uint64
-	renewalCount    atomic.Uint64
-	refusalLimiters [refusalClassCount]logLimiter
+	authChanges    *semaphore.Weighted
+	readCores      coreQueue
+	timeSliceCount atomic.Uint64
+	renewalCount   atomic.Uint64
+	// hasDroppedLockCalls is set once DropFormerLockCalls has succeeded.
+	hasDroppedLockCalls atomic.Bool
+	refusalLimiters     [refusalClassCount]logLimiter
 }
 
 // NewBackend returns a Backend on r.

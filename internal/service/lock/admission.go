@@ -38,13 +38,13 @@ type requestClass struct{ isUrgent, isRefusable bool }
 var (
 	// newCallClass is the first request of a call that adds work.
 	newCallClass = requestClass{isRefusable: true}
-	// releaseClass is the request of Unlock and Resign.
+	// releaseClass is the request of Resign.
 	releaseClass = requestClass{isUrgent: true, isRefusable: true}
 	// continuationClass is each further request of an admitted call, its withdrawal included.
 	continuationClass = requestClass{isUrgent: true}
 )
 
-// requestLimiter bounds the requests that the services have in progress. A call that waits for a lock has none.
+// requestLimiter bounds the requests that the calls with a goroutine have in progress. A call that waits for a lock has none.
 // Free slots go to the waiting connections in rotation.
 //
 // A backlog alone is no overload, because many waiters may arrive at once. It becomes one when slotCount of its calls have timed out.

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
 	"quorate/internal/kv/outcome"
@@ -18,6 +17,7 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // gatedCluster is a grpc.ClientConnInterface that answers a KV request with PermissionDenied for each value from answers.
@@ -46,14 +46,8 @@ func (o contextObservation) Context() context.Context { return o.ctx }
 func getError[Response any](_ Response, err error) error { return err }
 
 var serviceCalls = map[string]func(context.Context, *Service) error{
-	"Lock": func(ctx context.Context, s *Service) error {
-		return getError(s.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1}))
-	},
-	"Unlock": func(ctx context.Context, s *Service) error {
-		return getError(s.Unlock(ctx, &v3lockpb.UnlockRequest{Key: []byte("n/1")}))
-	},
-	"Campaign": func(ctx context.Context, s *Service) error {
-		return getError(s.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("n"), Lease: 1}))
+	"LockAtVersion4": func(ctx context.Context, s *Service) error {
+		return getError(s.LockAtVersion4(ctx, &lockcallpb.JoinRequest{Name: []byte("n"), Lease: 1}))
 	},
 	"Proclaim": func(ctx context.Context, s *Service) error {
 		return getError(s.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: &v3electionpb.LeaderKey{Rev: 1}}))
@@ -140,7 +134,7 @@ func TestExcessCallsAreRefusedUnexecuted(t *testing.T) {
 func TestCallsBehindStalledRequestsAreUnavailable(t *testing.T) {
 	t.Parallel()
 	s := startSaturatedService(t)
-	err := receiveError(t, s.startCall(remainingTimeContext{s.connectionCtx, 4 * time.Second}, "Lock"))
+	err := receiveError(t, s.startCall(remainingTimeContext{s.connectionCtx, 4 * time.Second}, "LockAtVersion4"))
 	if !isUnavailable(err) || outcome.Classify(err) != outcome.NotExecuted {
 		t.Errorf("Lock returned %v, expected Unavailable without an effect", err)
 	}

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -9,23 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
+	"quorate/internal/kv"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
-// Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.
-func (s *Service) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (*v3electionpb.CampaignResponse, error) {
-	c, err := s.acquireLock(ctx, request.Name, request.Lease, request.Value, false)
-	if err != nil {
-		return nil, err
-	}
-	return &v3electionpb.CampaignResponse{
-		Header: c.header,
-		Leader: &v3electionpb.LeaderKey{Name: request.Name, Key: c.key, Rev: c.createRevision, Lease: request.Lease},
-	}, nil
-}
-
-// Proclaim replaces the leader's value if its key still exists.
+// Proclaim replaces the leader's value if its key still exists, and is neither waiting nor marked.
 func (s *Service) Proclaim(ctx context.Context, request *v3electionpb.ProclaimRequest) (*v3electionpb.ProclaimResponse, error) {
 	leader := request.Leader
 	if leader == nil {
@@ -35,10 +26,26 @@ func (s *Service) Proclaim(ctx context.Context, request *v3electionpb.ProclaimRe
 	if leader.Rev <= 0 {
 		return nil, errNotLeader
 	}
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUnused()
+	// A granted key never waits again, and a mark leaves it the holder, so the write need not repeat this check.
+	current, err := s.kv.Range(ctx, newStateRequest(leader.Key))
+	if err != nil {
+		return nil, err
+	}
+	if len(current.Kvs) == 0 {
+		return nil, errNotLeader
+	}
+	if state := layout.GetState(current.Kvs[0]); state == kv.ContenderWaiting || state == kv.ContenderBroken {
+		return nil, errNotLeader
+	}
 	// The key keeps the lease of its campaign, whatever the request names.
 	put := newPutOperation(leader.Key, request.Value, 0)
 	put.GetRequestPut().IgnoreLease = true
-	response, err := s.executeIfLeader(ctx, newCallClass, leader, put)
+	response, err := s.executeIfLeader(ctx, continuationClass, leader, put)
 	if err != nil {
 		return nil, err
 	}
@@ -105,18 +112,17 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 		return err
 	}
 	defer releaseUnused()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer s.keepTokenAlive(ctx, cancel).Stop()
+	defer s.releaseToken(s.retainToken(rpc.GetCallInfo(ctx)))
 	err = s.followQueue(ctx, layout.Name(request.Name), wire.SelectContenders, &leaderObserver{stream: stream})
 	return cmp.Or(context.Cause(ctx), err)
 }
 
 // leaderObserver sends a queue's holder to an Observe stream whenever it changes.
 type leaderObserver struct {
-	stream   v3electionpb.Election_ObserveServer
-	queue    *queue
-	lastSent *mvccpb.KeyValue
+	stream v3electionpb.Election_ObserveServer
+	queue  *queue
+	// lastLeader is the latest version of the key that was sent last.
+	lastLeader *mvccpb.KeyValue
 }
 
 func (o *leaderObserver) resetQueue(current *queue) error {
@@ -140,10 +146,16 @@ func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, even
 }
 
 func (o *leaderObserver) sendChangedLeader() error {
-	leader := o.queue.getLeader()
-	if leader == nil || o.lastSent != nil && layout.CompareContenders(leader, o.lastSent) == 0 && leader.ModRevision == o.lastSent.ModRevision {
+	previous, leader := o.lastLeader, o.queue.getLeader()
+	if leader == nil {
 		return nil
 	}
-	o.lastSent = leader
+	o.lastLeader = leader
+	if previous != nil && layout.CompareContenders(leader, previous) == 0 {
+		isStateChange := layout.GetState(leader) != layout.GetState(previous) && bytes.Equal(leader.Value, previous.Value)
+		if isStateChange || leader.ModRevision == previous.ModRevision {
+			return nil
+		}
+	}
 	return o.stream.Send(&v3electionpb.LeaderResponse{Header: o.queue.header, Kv: leader})
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
 )
@@ -28,7 +29,29 @@ type State struct {
 	Holder *mvccpb.KeyValue
 	// Waiters are in the order in which they will acquire the lock.
 	Waiters []*mvccpb.KeyValue
+	// HasTwoHolders is true for both States of a name that a queued lock and a try-lock hold at once.
+	HasTwoHolders bool
 }
+
+// IsBroken reports whether Break has marked the holder, which must release the lock.
+func (s *State) IsBroken() bool { return layout.GetState(s.Holder) == kv.ContenderBroken }
+
+// ListNotes returns what an operator should know about the holder.
+func (s *State) ListNotes() (notes []string) {
+	if s.IsBroken() {
+		notes = append(notes, "broken")
+	}
+	if s.Holder != nil && s.Holder.Lease == 0 {
+		notes = append(notes, NoLeaseNote)
+	}
+	if s.HasTwoHolders {
+		notes = append(notes, "held in both forms")
+	}
+	return notes
+}
+
+// NoLeaseNote describes a contender that a put has detached from its lease.
+const NoLeaseNote = "no lease: stays until its key is deleted"
 
 // Listing is a set of locks at one revision.
 type Listing struct {
@@ -69,7 +92,7 @@ func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string
 	return listing, err
 }
 
-// groupKeys returns the locks that keyValues form, sorted by name. Keys without a lease are ignored.
+// groupKeys returns the locks that keyValues form, sorted by name. Of the keys without a lease, only contenders count.
 func groupKeys(keyValues []*mvccpb.KeyValue) []State {
 	queues, singleKeys, isWaiting := map[layout.Name][]*mvccpb.KeyValue{}, map[layout.Name]*mvccpb.KeyValue{}, map[string]bool{}
 	for _, keyValue := range keyValues {
@@ -85,11 +108,19 @@ func groupKeys(keyValues []*mvccpb.KeyValue) []State {
 	var states []State
 	for name, contenders := range queues {
 		slices.SortFunc(contenders, layout.CompareContenders)
-		state := State{Name: []byte(name), IsQueued: true, Holder: contenders[0], Waiters: contenders[1:]}
-		if isWaiting[string(contenders[0].Key)] {
-			state.IsQueued, state.Holder, state.Waiters = singleKeys[name] == nil, singleKeys[name], contenders
-			delete(singleKeys, name)
+		first, tryLock := contenders[0], singleKeys[name]
+		state := State{Name: []byte(name), IsQueued: true, Holder: first, Waiters: contenders[1:]}
+		switch {
+		case isWaiting[string(first.Key)] || layout.GetState(first) == kv.ContenderWaiting:
+			state = State{Name: []byte(name), IsQueued: tryLock == nil, Holder: tryLock, Waiters: contenders}
+		case tryLock == nil:
+		case tryLock.Lease == first.Lease && bytes.Equal(tryLock.Value, first.Key):
+			// This is the guard of a holder that has moved to another lease.
+		default:
+			state.HasTwoHolders = true
+			states = append(states, State{Name: []byte(name), Holder: tryLock, HasTwoHolders: true})
 		}
+		delete(singleKeys, name)
 		states = append(states, state)
 	}
 	for _, key := range singleKeys {

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -23,7 +22,7 @@ import (
 const nameCopyCount = 4
 
 // queue is a copy of one name's contenders at one revision.
-// The key that was created first holds the lock.
+// They are granted in the order of their creation.
 type queue struct {
 	name layout.Name
 	// header carries the revision of the last change, or of the initial read.
@@ -52,14 +51,6 @@ func (q *queue) getHolder() *mvccpb.KeyValue {
 		return front.Value.(*mvccpb.KeyValue)
 	}
 	return nil
-}
-
-// getSuccessor returns the contender after the holder, or nil.
-func (q *queue) getSuccessor() *mvccpb.KeyValue {
-	if q.order.Len() < 2 {
-		return nil
-	}
-	return q.order.Front().Next().Value.(*mvccpb.KeyValue)
 }
 
 // getContender returns nil if key is absent.
@@ -155,27 +146,6 @@ func (s *Service) confirmAccess(ctx context.Context, name layout.Name) (*etcdser
 	request.CountOnly = true
 	response, err := s.kv.Range(ctx, request)
 	return response.GetHeader(), err
-}
-
-// watchAccess returns an error when the caller may no longer read the queue of name, or when ctx ends.
-// Its watch excludes all events, and a revocation ends it.
-func (s *Service) watchAccess(ctx context.Context, name layout.Name) error {
-	const recheckInterval = time.Second
-	filters := []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT, etcdserverpb.WatchCreateRequest_NODELETE}
-	for {
-		watchCtx, cancel := context.WithCancel(ctx)
-		stream, err := s.startWatch(watchCtx, name, &etcdserverpb.WatchCreateRequest{Filters: filters})
-		for response := new(etcdserverpb.WatchResponse); err == nil && !response.Canceled; {
-			response, err = stream.Recv()
-		}
-		cancel()
-		if _, err := s.confirmAccess(ctx, name); err != nil && !isTransient(err) {
-			return err
-		}
-		if !clock.SleepUnlessDone(ctx, recheckInterval) {
-			return ctx.Err()
-		}
-	}
 }
 
 // startWatch opens a stream, and sends request for the range of name.

@@ -7,18 +7,20 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"quorate/internal/kv"
 	"quorate/internal/service/lock/layout"
 )
 
 // markersPerRead is the limit on the operations of a transaction.
 const markersPerRead = 128
 
-// getLeader returns the oldest contender, or nil if there is none or it has a wait marker.
+// getLeader returns the oldest contender, or nil if there is none or it still waits.
 func (q *queue) getLeader() *mvccpb.KeyValue {
-	if oldest := q.getHolder(); !q.isWaiting[string(oldest.GetKey())] {
-		return oldest
+	oldest := q.getHolder()
+	if q.isWaiting[string(oldest.GetKey())] || layout.GetState(oldest) == kv.ContenderWaiting {
+		return nil
 	}
-	return nil
+	return oldest
 }
 
 // readWaitMarkers reads the markers at the queue's revision, and makes the queue follow them.

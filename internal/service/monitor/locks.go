@@ -37,6 +37,7 @@ type lockRow struct {
 	Holder       *contenderRow  `json:"holder"`
 	WaiterCount  int            `json:"waiterCount"`
 	Waiters      []contenderRow `json:"waiters"`
+	Notes        []string       `json:"notes"`
 }
 
 type contenderRow struct {
@@ -45,7 +46,11 @@ type contenderRow struct {
 }
 
 func convertContender(keyValue *mvccpb.KeyValue) contenderRow {
-	return contenderRow{Lease: strconv.FormatInt(keyValue.Lease, 16), Value: formatText(keyValue.Value)}
+	row := contenderRow{Lease: "none", Value: formatText(keyValue.Value)}
+	if keyValue.Lease != 0 {
+		row.Lease = strconv.FormatInt(keyValue.Lease, 16)
+	}
+	return row
 }
 
 // serveLocks makes a linearizable read with the caller's credentials, so both the permission and the locks are current.
@@ -78,7 +83,7 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 	for _, state := range states[:min(len(states), maxTableRowCount)] {
 		row := lockRow{
 			ID: strconv.FormatUint(xxh3.Hash(state.Name), 16), Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.GetCreateRevision(),
-			WaiterCount: len(state.Waiters), Waiters: []contenderRow{},
+			WaiterCount: len(state.Waiters), Waiters: []contenderRow{}, Notes: state.ListNotes(),
 		}
 		if state.Holder != nil {
 			row.Holder = new(convertContender(state.Holder))

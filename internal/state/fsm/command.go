@@ -44,6 +44,8 @@ const (
 	KindTransfer                         // coordinationpb.TransferRequest
 	KindBreak                            // coordinationpb.BreakRequest
 	KindRaiseEpoch                       // coordinationpb.RaiseEpochRequest
+	KindJoinLockCall                     // lockcallpb.JoinRequest
+	KindLeaveLockCalls                   // lockcallpb.LeaveRequest, without a caller
 	kindEnd
 )
 

@@ -133,12 +133,12 @@ func (e *executor) appendKeyValue(number byte, keyValue *kv.KeyValue) {
 	}
 }
 
-// appendLockKey appends a key of a range with its contender status, which etcd's own requests do not return.
+// appendLockKey appends a key of a range with its contender status and state, which etcd's own requests do not return.
 func (e *executor) appendLockKey(keyValue *kv.KeyValue, includesCreator bool) {
 	if !includesCreator {
 		keyValue.CreatorID = 0
 	}
-	if keyValue.ContenderStatus == kv.ContenderByLease && keyValue.CreatorID == 0 {
+	if keyValue.ContenderStatus == kv.ContenderByLease && keyValue.CreatorID == 0 && keyValue.ContenderState == 0 {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
 	} else if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {
 		e.response = wire.AppendKeyValueWithStatus(e.response, wire.RangeKeyValuesField, keyValue)

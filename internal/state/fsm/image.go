@@ -41,6 +41,7 @@ const (
 	restoreSection
 	lockSection
 	leaseLockStateSection
+	lockCallSection
 	sectionCount
 )
 
@@ -74,6 +75,7 @@ type Capture struct {
 	sessions      []byte
 
 	locks               *coord.Snapshot
+	lockCalls           []byte
 	origin              *Origin
 	maxHolderTTLSeconds int64
 
@@ -90,6 +92,7 @@ func (m *Machine) Capture() *Capture {
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
+		lockCalls: m.lockCalls.Encode(),
 	}
 }
 
@@ -114,6 +117,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[tokenExtensionSection] = c.tokenExtensions
 	sections[restoreSection] = encodeRestoreState(c.maxHolderTTLSeconds, c.origin)
 	sections[lockSection] = c.locks.Encode()
+	sections[lockCallSection] = c.lockCalls
 	sections[leaseLockStateSection] = c.leases.EncodeLockStates()
 	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
 	for _, section := range sections[:countSections(c.version)] {
@@ -157,7 +161,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, hashErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
-	if err := m.decodeRestoreState(sections[restoreSection]); err != nil {
+	if err := errors.Join(m.decodeRestoreState(sections[restoreSection]), m.restoreLockCalls(sections[lockCallSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.

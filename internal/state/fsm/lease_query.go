@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
@@ -128,7 +129,7 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 }
 
 // ReadLeasedKeys returns the response of wire.ListLeasedKeysMethod. It visits
-// only keys that have a lease, and may wait for the command that is being applied.
+// only keys that have a lease, and contenders. It may wait for the command that is being applied.
 func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
 	view, snapshot, err := q.beginLeaseScan(options)
@@ -161,6 +162,7 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 			q.leases.records = append(q.leases.records, target.Record)
 		}
 	}
+	q.addPermanentContenders(view, request)
 	e.appendHeader(view.GetRevision())
 	for index := 0; index < len(q.leases.keyValues) && e.chargeCost(0); index++ {
 		e.appendLockKey(&q.leases.keyValues[index], false)
@@ -172,6 +174,33 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 		}
 	}
 	return e.finishRead(nil)
+}
+
+// addPermanentContenders adds the contenders in the range of request that a put has detached from their lease.
+// They block their locks for ever.
+func (q *Query) addPermanentContenders(view *mvcc.View, request *wire.RangeRequest) {
+	e := &q.executor
+	if e.isSecondPass() {
+		return
+	}
+	var keys [][]byte
+	e.machine.readLeaseTable(func() {
+		for contender := range e.machine.locks.ScanLease(0, coord.Position{}) {
+			if kv.IsKeyInRange(contender.Key, request.Key, request.End) {
+				keys = append(keys, contender.Key)
+			}
+		}
+	})
+	for _, key := range keys {
+		keyValue, _ := view.Get(key)
+		if !e.checkSource(view) || !e.chargeCost(1) || !e.reserveMemory(0) {
+			return
+		}
+		if keyValue.Lease == 0 && coord.IsContender(&keyValue) {
+			q.leases.keyValues = append(q.leases.keyValues, keyValue)
+			e.heldBytes += int(unsafe.Sizeof(keyValue))
+		}
+	}
 }
 
 // beginLeaseScan is beginLeaseRead for all leases. The snapshot is empty in a second pass.

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // ErrUpgradeNotFinalized means that a call of the Coordination service needs Version5.
@@ -55,6 +56,8 @@ func (m *Machine) applyCoordination(c *command) error {
 		response, err = m.applyBreak(request)
 	case *coordinationpb.RaiseEpochRequest:
 		response, err = m.applyRaiseEpoch(request)
+	case *lockcallpb.JoinRequest:
+		response, err = m.applyJoin(c, request)
 	}
 	if err != nil {
 		return err

@@ -94,6 +94,9 @@ func (m *Machine) grantWaiter(waiter *coord.Contender) Cost {
 func (m *Machine) isStillPermitted(waiter *coord.Contender) bool {
 	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: waiter.User})
 	switch {
+	case waiter.Form == coord.FormServiceCall && waiter.IsShared:
+		// Other users may wait on the key, and a stock client needs no grant. The confirming read of each call decides.
+		return true
 	case err != nil:
 		return false
 	case waiter.Form == coord.FormCoordination:
@@ -151,13 +154,13 @@ func (m *Machine) deleteBrokenContenders(logTime time.Duration) {
 	}
 }
 
-// getLockDeadline returns a lower bound of the log time at which advanceLocks has work, or math.MaxInt64.
+// getLockDeadline returns a lower bound of the log time at which advanceLocks or advanceLockCalls has work, or math.MaxInt64.
 func (m *Machine) getLockDeadline() time.Duration {
 	deadline := time.Duration(math.MaxInt64)
 	if first := m.locks.FindFirstMarked(); first != nil {
 		deadline = first.BreakDeadline
 	}
-	if !m.locks.Backlog.IsEmpty() {
+	if !m.locks.Backlog.IsEmpty() || m.lockCalls.HasBacklog() {
 		deadline = min(deadline, m.GetLogTime()+grantStepInterval)
 	}
 	return deadline

@@ -7,12 +7,13 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/wire"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // coordinationCost is the estimate for a command of the Coordination service, with the grant that it may cause.
 const coordinationCost = 2 * (operationCost + contenderCost)
 
-// PrepareCoordination is PreparePut for the request of a kind from KindAcquire to KindRaiseEpoch.
+// PrepareCoordination is PreparePut for the request of a kind from KindAcquire to KindJoinLockCall.
 func (m *Machine) PrepareCoordination(kind Kind, message []byte) (Write, error) {
 	if m.GetVersion() < Version5 {
 		return Write{}, ErrUpgradeNotFinalized
@@ -37,6 +38,8 @@ func decodeCoordination(kind Kind, message []byte) (proto.Message, error) {
 		request = new(coordinationpb.BreakRequest)
 	case KindRaiseEpoch:
 		request = new(coordinationpb.RaiseEpochRequest)
+	case KindJoinLockCall:
+		request = new(lockcallpb.JoinRequest)
 	default:
 		panic(unknownKindError(kind))
 	}

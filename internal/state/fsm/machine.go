@@ -17,6 +17,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
+	"quorate/internal/state/lockcall"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
 	"quorate/internal/state/session"
@@ -87,6 +88,7 @@ type Machine struct {
 	costBuckets     leakyBuckets
 	quotas          quota.Table
 
+	lockCalls       *lockcall.Table
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became Version4.
@@ -132,6 +134,7 @@ func New() *Machine { return NewWithStore(mvcc.New()) }
 func NewWithStore(store *mvcc.Store) *Machine {
 	machine := &Machine{store: store, sessions: session.NewTable(), locks: coord.NewTable()}
 	machine.movedContenders = map[mvcc.KeyID]struct{}{}
+	machine.lockCalls = lockcall.NewTable()
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.origin.Store(&Origin{})
@@ -181,6 +184,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
 	m.advanceLocks(previous, logTime)
+	m.advanceLockCalls(previous, logTime)
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }
@@ -282,6 +286,8 @@ func (m *Machine) executeCommand(c *command) (err error) {
 		return m.applyCompact(c.request)
 	case c.kind == KindRaiseVersion:
 		return m.applyRaiseVersion(c.request)
+	case c.kind == KindLeaveLockCalls:
+		return m.applyLeave(c.request)
 	case c.kind == KindRefusal:
 		return wire.DecodeStatus(c.request)
 	}
@@ -292,7 +298,7 @@ func (m *Machine) executeCommand(c *command) (err error) {
 		return m.applyLeaseRenew(c)
 	}
 	switch m.store.SelectPrefetchedKey(int(c.keyHint)); c.kind {
-	case KindPut, KindTxn, KindAcquire, KindRelease, KindProclaim, KindTransfer, KindBreak, KindRaiseEpoch:
+	case KindPut, KindTxn, KindAcquire, KindRelease, KindProclaim, KindTransfer, KindBreak, KindRaiseEpoch, KindJoinLockCall:
 		return m.applyLimitedWrite(c)
 	case KindDelete:
 		if c.condition.kind != 0 {

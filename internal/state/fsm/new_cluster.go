@@ -3,6 +3,7 @@ package fsm
 import (
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/lockcall"
 )
 
 // ReplaceAuthState sets the users and roles of a machine that is not yet part of a cluster.
@@ -28,14 +29,16 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 	m.retainContenders(movedContenders)
 	m.markLargeLeases()
 	m.GetSessions().RemoveAll()
+	m.lockCalls = lockcall.NewTable()
 	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))
 }
 
 // BuildBackupImage is BuildImage without compacted data, and without what would let the reader of a
-// backup act in the running cluster: the key that signs tokens, and the secrets of sessions.
+// backup act in the running cluster: the key that signs tokens, and the secrets of sessions and of lock calls.
 // It lists clusterID, the running cluster, as an ancestor of any that is restored from it.
 func (c *Capture) BuildBackupImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
 	c.origin = c.origin.addAncestors(clusterID)
 	c.authState, c.sessions, c.sessionRuns = c.authState.ReplaceSigningKey(unusedSigningKey), nil, nil
+	c.lockCalls = nil
 	return c.extendImage(c.store.BuildBackupImage())
 }

@@ -108,7 +108,8 @@ func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyVa
 	if request.IsKeysOnly || request.Selection == wire.SelectContenderKeys {
 		keyValue.Value = nil
 	}
-	if request.Selection == wire.SelectAllKeys {
+	// The read that confirms a grant needs the state.
+	if request.Selection == wire.SelectAllKeys && (!request.RequiresWritePermission || keyValue.ContenderState == 0) {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
 	} else {
 		e.appendLockKey(keyValue, request.CreatorID == keyValue.CreatorID)

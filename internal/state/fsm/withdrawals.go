@@ -24,6 +24,7 @@ func (m *Machine) WithdrawWaiters(memberID uint64) {
 	}
 	m.commitWrite(transaction)
 	m.grantTouchedNames()
+	m.dropMemberCalls(memberID)
 }
 
 // isPutOfRemovedMember reports whether put belongs to a Lock or Campaign call on a replica that is not in MemberIDs, and so cannot withdraw it.

@@ -8,6 +8,7 @@ import (
 
 	pb "quorate/api/coordinationpb"
 	"quorate/internal/state/fsm"
+	"quorate/internal/wire/lockcallpb"
 )
 
 // Command describes a unary method whose request fsm.Machine.PrepareCoordination validates, and whose response apply builds.
@@ -29,6 +30,8 @@ var commands = [KindLimit]*Command{
 	fsm.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
 	fsm.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
 	fsm.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
+
+	fsm.KindJoinLockCall: {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
 }
 
 // ErrOldUpstream refuses a call of the Coordination service that would have to pass a process of release 0.4.

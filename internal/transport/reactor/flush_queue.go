@@ -179,6 +179,11 @@ type Executor struct {
 	simulation *Simulation
 }
 
+// WithoutWaiter returns an Executor that outlasts the call of a NewWaitingQueue. All such results are equal.
+func (e Executor) WithoutWaiter() Executor {
+	return Executor{poller: e.poller, simulation: e.simulation}
+}
+
 // Post schedules task, which must not block, and flushes the queue that it receives.
 // Any goroutine may call it. Tasks may run concurrently and in any order.
 func (e Executor) Post(task Flusher) { e.postTask(postedTask{Flusher: task}) }

@@ -176,3 +176,15 @@ func newCallContext(info CallInfo) (context.Context, context.CancelFunc) {
 	}
 	return context.WithCancel(ctx)
 }
+
+// NewUnaryContext returns the context of a generated handler for the call of a raw one. confirmer must stand in
+// for call, also after its completion.
+func NewUnaryContext(call Call, confirmer Confirmer) (context.Context, context.CancelFunc) {
+	ctx, cancel := newCallContext(call)
+	call.NotifyAbandoned(contextCanceler(cancel))
+	return context.WithValue(ctx, confirmerKey{}, confirmer), cancel
+}
+
+type contextCanceler context.CancelFunc
+
+func (cancel contextCanceler) Cancel() { cancel() }

@@ -1,7 +1,8 @@
 // Package layout defines the keys of a lock, for the Lock service and for package client.
 //
 // A contender for NAME is a key NAME/<lease ID> that was created with that lease. The contender with the
-// lowest create revision holds the lock, unless it has a wait marker. Other keys under NAME/, such as data and nested locks, do not count.
+// lowest create revision holds the lock, unless its state is waiting or it has a wait marker.
+// Other keys under NAME/, such as data and nested locks, do not count.
 package layout
 
 import (
@@ -20,9 +21,6 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/wire"
 )
-
-// pageGrowthFactor is the growth of the limit after a page without a contender, from a server that ignores wire.KeySelectionField.
-const pageGrowthFactor = 8
 
 // Name is the name of a lock or an election.
 type Name string
@@ -47,6 +45,12 @@ func (n Name) NewContenderRequest(selection wire.KeySelection) *etcdserverpb.Ran
 func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
 	stored := kv.KeyValue{Key: keyValue.Key, Lease: keyValue.Lease, ContenderStatus: wire.DecodeContenderStatus(keyValue.ProtoReflect().GetUnknown())}
 	return stored.IsContender([]byte(n + "/"))
+}
+
+// GetState returns the state of a contender that apply grants, or 0. keyValue may be nil.
+// It is right only in a watch event, and in the responses for which IsContender is.
+func GetState(keyValue *mvccpb.KeyValue) kv.ContenderState {
+	return kv.ContenderState(wire.FindEventState(keyValue.ProtoReflect().GetUnknown()))
 }
 
 // IsContenderAfter is IsContender for the key of a watch event. Only a creation adds a contender, and only a deletion removes one.
@@ -104,10 +108,16 @@ func IsCompacted(err error) bool { return errors.Is(rpctypes.Error(err), rpctype
 
 // FindHolder returns the oldest contender, or nil if there is none or it still waits, and the header of the read.
 func (n Name) FindHolder(ctx context.Context, client etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	for {
-		oldest, header, err := n.findContender(ctx, client, wire.SelectContenders, etcdserverpb.RangeRequest_ASCEND, 0)
-		if oldest == nil {
+	for waitingToken := int64(0); ; {
+		oldest, header, err := n.findOldest(ctx, client)
+		isWaiting := GetState(oldest) == kv.ContenderWaiting
+		if oldest == nil || isWaiting && oldest.CreateRevision == waitingToken {
 			return nil, header, err
+		}
+		if isWaiting {
+			// A read can fall between a release and the grant that the same entry makes.
+			waitingToken = oldest.CreateRevision
+			continue
 		}
 		switch markers, err := client.Range(ctx, NewWaitMarkerRequest(oldest, header.Revision)); {
 		case IsCompacted(err):
@@ -119,29 +129,15 @@ func (n Name) FindHolder(ctx context.Context, client etcdserverpb.KVClient) (*mv
 	}
 }
 
-// FindPredecessor returns the newest contender that is older than createRevision, without its value, or nil, and the header of the read.
-func (n Name) FindPredecessor(ctx context.Context, client etcdserverpb.KVClient, createRevision int64) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	return n.findContender(ctx, client, wire.SelectContenderKeys, etcdserverpb.RangeRequest_DESCEND, createRevision-1)
-}
-
-func (n Name) findContender(
-	ctx context.Context, client etcdserverpb.KVClient, selection wire.KeySelection, order etcdserverpb.RangeRequest_SortOrder, maxCreateRevision int64,
-) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	for limit := int64(1); ; limit *= pageGrowthFactor {
-		request := n.NewContenderRequest(selection)
-		request.SortTarget, request.SortOrder = etcdserverpb.RangeRequest_CREATE, order
-		request.MaxCreateRevision, request.Limit = maxCreateRevision, limit
-		response, err := client.Range(ctx, request)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, keyValue := range response.Kvs {
-			if n.IsContender(keyValue) {
-				return keyValue, response.Header, nil
-			}
-		}
-		if !response.More {
-			return nil, response.Header, nil
-		}
+// findOldest returns the oldest contender, or nil, and the header of the read.
+func (n Name) findOldest(ctx context.Context, client etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	request := n.NewContenderRequest(wire.SelectContenders)
+	request.SortTarget = etcdserverpb.RangeRequest_CREATE
+	request.SortOrder = etcdserverpb.RangeRequest_ASCEND
+	request.Limit = 1
+	response, err := client.Range(ctx, request)
+	if len(response.GetKvs()) == 0 {
+		return nil, response.GetHeader(), err
 	}
+	return response.Kvs[0], response.Header, nil
 }

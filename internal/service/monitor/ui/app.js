@@ -178,7 +178,7 @@ async function refreshLocks() {
     const result = await fetchJSON(`locks?prefix=${encodeURIComponent(getElement('lock-prefix').value)}&expand=${expandedLockID}`);
     showChangingTable('locks', result.locks.map((lock) => [
       createCell('code key', lock.name),
-      createCell('', lock.isQueued ? 'queue' : 'key'),
+      createCell('', [lock.isQueued ? 'queue' : 'key', ...lock.notes ?? []].join(', ')),
       createCell('code key', lock.holder?.value ?? ''),
       createCell('code', lock.holder?.lease ?? ''),
       createCell('number', lock.holder ? lock.fencingToken : ''),

@@ -11,41 +11,26 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/state/fsm"
 	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
-const (
-	retryInterval = 100 * time.Millisecond
-	// writeTimeout fails a call whose write is not answered, as when there is no quorum.
-	writeTimeout = 6 * time.Second
-	// maxWithdrawalWait is how long a call's error waits for the deletion of its key, which continues afterwards.
-	maxWithdrawalWait = time.Second
-	// reclaimDelay paces the writes of waiting calls that share a key.
-	reclaimDelay = 200 * time.Millisecond
-	// maxConfirmationAge bounds the time from the start of the read that found a waiter's key to the
-	// grant. To the caller, it is indistinguishable from that much network delay of the response.
-	maxConfirmationAge = 25 * time.Millisecond
-)
+// reclaimDelay paces the writes of waiting calls that share a key.
+const reclaimDelay = 200 * time.Millisecond
 
 // errKeyRewritten means that another call with the same lease has become the key's owner.
 var errKeyRewritten = errors.New("the lock key was written by another call")
 
-// newForeignKeyError refuses a key that is older than the call. As a contender it would precede a holder that has ignored it.
-func newForeignKeyError(key []byte) error {
-	return status.Errorf(codes.FailedPrecondition, "quorate: the key %.256q exists, but is not this lease's lock key; delete it, or use another lease", key)
-}
-
 // contender is one call's key in a queue. Calls with the same lease share the key, and the last one to
-// write it is its owner. Only the owner may report success or delete the key, so no call deletes a lock that another was granted.
+// write it is its owner. Only the owner may report success or delete the key that it has created, so no call deletes a lock that another was granted.
 type contender struct {
 	name       layout.Name
 	key, value []byte
@@ -61,6 +46,8 @@ type contender struct {
 	header *etcdserverpb.ResponseHeader
 	// receipt is that of the same write, or nil. See wire.ReceiptField.
 	receipt []byte
+	// isCreator is true if this call has created key. Any other key may be that of a client which no write reveals.
+	isCreator bool
 	// mayBeGranted is true if key may have held the lock before that write, so that another call may have reported success.
 	mayBeGranted bool
 	// isSharedWithClient is true if key had kv.ClientCreatorID at that write.
@@ -73,31 +60,25 @@ type contender struct {
 	isOutcomeLost bool
 }
 
+func (c *contender) abortCall(err error) { c.failCall(err) }
+
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
 func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte, keepsExistingValue bool) (*contender, error) {
-	switch {
-	case len(name) == 0:
-		return nil, errMissingName
-	case leaseID == 0:
-		return nil, errMissingLease
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	drainDeadline := clock.ReadMonotonic() + maxDrainedCallAge
-	defer context.AfterFunc(s.drainCtx, func() {
-		clock.SleepUnlessDone(s.shutdownCtx, drainDeadline-clock.ReadMonotonic())
-		cancel(rpctypes.ErrGRPCStopped)
-	})()
-	slotCtx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+	c := &contender{
+		name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID,
+		failCall: cancel, keepsExistingValue: keepsExistingValue,
 	}
-	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel, keepsExistingValue: keepsExistingValue}
-	if !s.admitCall(c, drainDeadline) {
-		releaseUnused()
+	if !s.admitCall(c) {
 		return nil, rpctypes.ErrGRPCStopped
 	}
-	defer s.keepTokenAlive(ctx, cancel).Stop()
+	slotCtx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
+	if err != nil {
+		s.finishCall(c)
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer s.releaseToken(s.retainToken(rpc.GetCallInfo(ctx)))
 
 	s.assignCreatorID(c)
 	result := make(chan error, 1)
@@ -189,6 +170,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		return false, cmp.Or(s.shareKey(ctx, c, getFirstKey(response.Responses[0]).GetCreateRevision(), response.Header.Revision), errKeyRewritten)
 	}
 	c.createRevision = response.Header.Revision
+	c.isCreator = true
 	return len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1, nil
 }
 
@@ -206,14 +188,15 @@ func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, re
 	}
 	index := slices.IndexFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return bytes.Equal(other.Key, c.key) && c.name.IsContender(other) })
 	if index < 0 {
-		return newForeignKeyError(c.key)
+		return fsm.NewForeignKeyError(c.key)
 	}
 	// Neither of two such keys has a predecessor, and their fencing tokens are equal.
 	if slices.ContainsFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return !bytes.Equal(other.Key, c.key) && c.name.IsContender(other) }) {
-		return status.Errorf(codes.FailedPrecondition, "quorate: one transaction created the key %.256q and another contender of its lock; delete either, or use another lease", c.key)
+		return fsm.NewTiedKeyError(c.key)
 	}
 	if c.createRevision = createRevision; response.Kvs[index].Version == 1 && c.hasCreatorID(response, c.creatorID) {
 		c.header = copyHeader(response.Header, createRevision)
+		c.isCreator = true
 	}
 	return nil
 }
@@ -253,23 +236,15 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 	case err != nil:
 		return false, err
 	case !response.Succeeded && getFirstKey(response.Responses[0]).GetCreateRevision() == c.createRevision:
-		return false, newForeignKeyError(c.key)
+		return false, fsm.NewForeignKeyError(c.key)
 	case !response.Succeeded:
 		return false, errKeyDeleted
 	}
 	c.isSharedWithClient = c.hasCreatorID(response.Responses[2].GetResponseRange(), kv.ClientCreatorID)
 	// The write's own answer lets a call that has meanwhile lost its access withdraw the key.
-	if slices.ContainsFunc(response.Responses[1].GetResponseRange().Kvs, c.name.IsContender) {
+	c.mayBeGranted = len(response.Responses[1].GetResponseRange().Kvs) == 0
+	if !c.mayBeGranted {
 		return false, nil
-	}
-	// A replica of the first release ignores the selection. A predecessor that exists after the write also existed at the write.
-	var predecessor *mvccpb.KeyValue
-	err = s.retryUntilStopped(func() (err error) {
-		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
-		return err
-	})
-	if c.mayBeGranted = predecessor == nil; err != nil || predecessor != nil {
-		return false, err
 	}
 	return true, s.confirmKey(ctx, c)
 }
@@ -292,8 +267,7 @@ func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
 
 // confirmKey checks that the key exists and that the caller may still read and write it.
 func (s *Service) confirmKey(ctx context.Context, c *contender) error {
-	request := &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}
-	addExtension(request, wire.RequireWritePermissionField, 1)
+	request := newStateRequest(c.key)
 	response, err := s.kv.Range(ctx, request)
 	// A refusal must not cost a waiter its position.
 	for outcome.IsOverload(err) && clock.SleepUnlessDone(ctx, retryInterval) {
@@ -304,5 +278,3 @@ func (s *Service) confirmKey(ctx context.Context, c *contender) error {
 	}
 	return err
 }
-
-func isUnavailable(err error) bool { return status.Code(err) == codes.Unavailable }

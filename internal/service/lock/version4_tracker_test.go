@@ -16,8 +16,8 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// states[r] holds the keys at revision r, and events[r] leads to it.
 		states, events := []map[string]*mvccpb.KeyValue{{}}, []*mvccpb.Event{nil}
-		subject := &tracker{waiters: map[string][]*waiter{}}
-		var waiters []*waiter
+		subject := &tracker{waiters: map[string][]*trackedCall{}}
+		var waiters []*trackedCall
 		trackedRevision := -1
 		drawKey := func() string { return rapid.SampledFrom([]string{"n/1", "n/2", "n/3", "n/4"}).Draw(t, "key") }
 		requireNoError := func(err error) {
@@ -34,7 +34,7 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 				}
 				state[key] = keyValue
 				states, events = append(states, state), append(events, &mvccpb.Event{Kv: keyValue})
-				waiters = append(waiters, newWaiter(key, keyValue.CreateRevision, revision))
+				waiters = append(waiters, newTrackedCall(key, keyValue.CreateRevision, revision))
 				subject.addWaiter(waiters[len(waiters)-1])
 			},
 			"delete": func(*rapid.T) {
@@ -68,7 +68,7 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 	})
 }
 
-func isDecidedIn(state map[string]*mvccpb.KeyValue, w *waiter) bool {
+func isDecidedIn(state map[string]*mvccpb.KeyValue, w *trackedCall) bool {
 	if state[w.key].GetModRevision() != w.modRevision {
 		return true
 	}

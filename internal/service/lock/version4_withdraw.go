@@ -5,15 +5,11 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quorate/internal/kv"
@@ -23,14 +19,10 @@ import (
 	"quorate/internal/wire"
 )
 
-const (
-	// sharedKeyDelay is the time in which another waiting call can adopt a shared key before it is deleted.
-	sharedKeyDelay = 4 * reclaimDelay
-	// shortCallDuration exempts short calls from token renewals and from watchAccess.
-	shortCallDuration = 250 * time.Millisecond
-)
+// sharedKeyDelay is the time in which another waiting call can adopt a shared key before it is deleted.
+const sharedKeyDelay = 4 * reclaimDelay
 
-// withdrawKey deletes the key of a failed call, unless another call has adopted it or may hold the lock with it.
+// withdrawKey deletes the key that a failed call has created, unless another call has adopted it or may hold the lock with it.
 func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 	if c.isOutcomeLost {
 		// After an error, c still describes the last answered write.
@@ -39,7 +31,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 			return
 		}
 	}
-	if c.header == nil || c.mayBeGranted || c.isSharedWithClient {
+	if !c.isCreator || c.mayBeGranted || c.isSharedWithClient {
 		return
 	}
 	if c.header.Revision != c.createRevision {
@@ -58,7 +50,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 
 func (s *Service) assignCreatorID(c *contender) {
 	if s.issueCleanupToken != nil {
-		c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), uint32(kv.ClientCreatorID)+1))
+		c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), uint32(kv.RecordedCreatorID)+1))
 		return
 	}
 	c.creatorSecret = []byte(cryptorand.Text())
@@ -71,23 +63,22 @@ func isOutcomeLost(err error) bool {
 		errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToConnectionLost))
 }
 
-// recoverKey adopts the key that a write without an outcome may have created, unless its kv.CreatorID shows that this call owns it.
-func (s *Service) recoverKey(ctx context.Context, c *contender) error {
-	hadHeader := c.header != nil
-	isFound, err := s.findKey(ctx, c)
-	if isFound && err == nil && (hadHeader || c.header == nil) {
+// recoverKey follows a write without an outcome. It finds out whether that has created the key, or else writes the call's key again.
+func (s *Service) recoverKey(ctx context.Context, c *contender) (err error) {
+	if c.isCreator {
 		_, err = s.adoptKey(ctx, c)
+		return err
 	}
-	return err
+	return s.findKey(ctx, c)
 }
 
 // findKey is shareKey for the current version of the key.
-func (s *Service) findKey(ctx context.Context, c *contender) (isFound bool, err error) {
+func (s *Service) findKey(ctx context.Context, c *contender) error {
 	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
 	if err != nil || len(response.Kvs) == 0 {
-		return false, err
+		return err
 	}
-	return true, s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision)
+	return s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision)
 }
 
 func (s *Service) deleteVersion(ctx context.Context, version *mvccpb.KeyValue) error {
@@ -124,11 +115,8 @@ func (s *Service) withdrawCreatedKey(ctx context.Context, c *contender) error {
 	if s.issueCleanupToken == nil {
 		return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, Value: c.creatorSecret})
 	}
-	err := s.sendWithCleanupToken(ctx, func(ctx context.Context) error {
-		_, err := s.findKey(ctx, c)
-		return err
-	})
-	if err != nil || c.header == nil {
+	err := s.sendWithCleanupToken(ctx, func(ctx context.Context) error { return s.findKey(ctx, c) })
+	if err != nil || !c.isCreator {
 		return err
 	}
 	return s.deleteWithoutAccess(ctx, &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision})
@@ -161,35 +149,4 @@ func findReceipt(response *etcdserverpb.PutResponse) []byte {
 		}
 	}
 	return nil
-}
-
-// retryUntilStopped has no deadline, because a lease does not expire either while the cluster has no quorum.
-func (s *Service) retryUntilStopped(send func() error) error {
-	for {
-		if err := send(); !isTransient(err) || !clock.SleepUnlessDone(s.stoppedCtx, retryInterval) {
-			return err
-		}
-	}
-}
-
-func isTransient(err error) bool {
-	return (isUnavailable(err) && !outcome.IsOtherCluster(err)) || status.Code(err) == codes.ResourceExhausted
-}
-
-// keepTokenAlive uses the caller's auth token until ctx ends, so that it does not expire while the call waits.
-// It calls failCall if the token becomes invalid. The caller stops the returned timer.
-func (s *Service) keepTokenAlive(ctx context.Context, failCall context.CancelCauseFunc) *time.Timer {
-	return time.AfterFunc(shortCallDuration, func() {
-		for delay := time.Duration(0); clock.SleepUnlessDone(ctx, delay); {
-			var lifetime durationpb.Duration
-			err := s.conn.Invoke(ctx, wire.RenewTokenMethod, &emptypb.Empty{}, &lifetime)
-			if status.Code(err) == codes.Unauthenticated {
-				failCall(err)
-			}
-			if !isTransient(err) && lifetime.AsDuration() == 0 {
-				return
-			}
-			delay = max(lifetime.AsDuration()/4, shortCallDuration)
-		}
-	})
 }

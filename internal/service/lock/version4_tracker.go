@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
 )
@@ -17,9 +18,7 @@ import (
 // so a hand-over costs one watch event and wakes one goroutine however many wait.
 type tracker struct {
 	cancel context.CancelFunc
-	// clusterVersion is that at the tracker's start.
-	clusterVersion uint32
-	// referenceCount is guarded by Service.mutex.
+	// referenceCount is guarded by Service.trackerMutex.
 	referenceCount int
 	// done is closed after err is set, when the tracker has stopped.
 	done chan struct{}
@@ -29,11 +28,11 @@ type tracker struct {
 	// queue is nil until it has been read.
 	queue *queue
 	// waiters holds the waiters that are not yet decided, by key.
-	waiters map[string][]*waiter
+	waiters map[string][]*trackedCall
 }
 
-// waiter is one blocked call. Calls that use the same lease share a key.
-type waiter struct {
+// trackedCall is one blocked call. Calls that use the same lease share a key.
+type trackedCall struct {
 	key string
 	// clusterID is that of the call's last write to key.
 	clusterID uint64
@@ -45,11 +44,11 @@ type waiter struct {
 	successorSignal chan struct{}
 }
 
-func newWaiter(key string, createRevision, modRevision int64) *waiter {
-	return &waiter{key: key, createRevision: createRevision, modRevision: modRevision, decision: make(chan error, 1), successorSignal: make(chan struct{}, 1)}
+func newTrackedCall(key string, createRevision, modRevision int64) *trackedCall {
+	return &trackedCall{key: key, createRevision: createRevision, modRevision: modRevision, decision: make(chan error, 1), successorSignal: make(chan struct{}, 1)}
 }
 
-// waitUntilDecided returns the waiter's decision, and calls handleSuccessor at its successorSignal.
+// waitUntilDecided returns the call's decision, and calls handleSuccessor at its successorSignal.
 // Each decision is final for one write of a key, so a lagging tracker is late but never wrong.
 func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSuccessor func() error) error {
 	// The tracker may have another caller's credentials, and then does not notice that this caller's access ends.
@@ -62,7 +61,7 @@ func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSucc
 	}).Stop()
 	for {
 		t, isCreator := s.retainTracker(ctx, c.name)
-		w := newWaiter(string(c.key), c.createRevision, c.header.Revision)
+		w := newTrackedCall(string(c.key), c.createRevision, c.header.Revision)
 		w.clusterID = c.header.ClusterId
 		isTrackerStopped, err := t.waitForDecision(ctx, w, handleSuccessor)
 		s.releaseTracker(c.name, t)
@@ -73,7 +72,7 @@ func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSucc
 	}
 }
 
-func (t *tracker) waitForDecision(ctx context.Context, w *waiter, handleSuccessor func() error) (isTrackerStopped bool, err error) {
+func (t *tracker) waitForDecision(ctx context.Context, w *trackedCall, handleSuccessor func() error) (isTrackerStopped bool, err error) {
 	t.addWaiter(w)
 	defer t.removeWaiter(w)
 	for err == nil {
@@ -92,64 +91,62 @@ func (t *tracker) waitForDecision(ctx context.Context, w *waiter, handleSuccesso
 }
 
 func (s *Service) hasTracker(name layout.Name) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.trackerMutex.Lock()
+	defer s.trackerMutex.Unlock()
 	return s.trackers[name] != nil
 }
 
 // retainTracker returns the tracker of name, and starts it with the credentials in ctx if there is none.
 func (s *Service) retainTracker(ctx context.Context, name layout.Name) (t *tracker, isCreator bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// A tracker from before cluster version 4 may lack a contender that a member's removal takes for this call's predecessor.
-	clusterVersion := s.getClusterVersion()
-	if t = s.trackers[name]; t != nil && t.clusterVersion == clusterVersion {
+	s.trackerMutex.Lock()
+	defer s.trackerMutex.Unlock()
+	if t = s.trackers[name]; t != nil {
 		t.referenceCount++
 		return t, false
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	t = &tracker{cancel: cancel, clusterVersion: clusterVersion, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*waiter{}}
+	t = &tracker{cancel: cancel, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*trackedCall{}}
 	s.trackers[name] = t
 	go func() {
 		t.err = s.followQueue(ctx, name, wire.SelectContenderKeys, t)
-		s.mutex.Lock()
+		s.trackerMutex.Lock()
 		s.unregisterTracker(name, t)
-		s.mutex.Unlock()
+		s.trackerMutex.Unlock()
 		close(t.done)
 	}()
 	return t, true
 }
 
 func (s *Service) releaseTracker(name layout.Name, t *tracker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.trackerMutex.Lock()
+	defer s.trackerMutex.Unlock()
 	if t.referenceCount--; t.referenceCount == 0 {
 		s.unregisterTracker(name, t)
 		t.cancel()
 	}
 }
 
-// unregisterTracker requires s.mutex.
+// unregisterTracker requires s.trackerMutex.
 func (s *Service) unregisterTracker(name layout.Name, t *tracker) {
 	if s.trackers[name] == t {
 		delete(s.trackers, name)
 	}
 }
 
-func (t *tracker) addWaiter(w *waiter) {
+func (t *tracker) addWaiter(w *trackedCall) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.waiters[w.key] = append(t.waiters[w.key], w)
 	t.wakeDecidedWaiters(w.key)
 }
 
-func (t *tracker) removeWaiter(removed *waiter) {
+func (t *tracker) removeWaiter(removed *trackedCall) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.deleteWaiters(removed.key, func(w *waiter) bool { return w == removed })
+	t.deleteWaiters(removed.key, func(w *trackedCall) bool { return w == removed })
 }
 
-func (t *tracker) deleteWaiters(key string, shouldDelete func(*waiter) bool) {
+func (t *tracker) deleteWaiters(key string, shouldDelete func(*trackedCall) bool) {
 	if remaining := slices.DeleteFunc(t.waiters[key], shouldDelete); len(remaining) > 0 {
 		t.waiters[key] = remaining
 	} else {
@@ -193,7 +190,7 @@ func (t *tracker) applyRevision(header *etcdserverpb.ResponseHeader, events []*m
 
 // wakeDecidedWaiters requires t.mutex.
 func (t *tracker) wakeDecidedWaiters(key string) {
-	t.deleteWaiters(key, func(w *waiter) bool {
+	t.deleteWaiters(key, func(w *trackedCall) bool {
 		if t.queue == nil {
 			return false
 		}
@@ -214,4 +211,33 @@ func (t *tracker) wakeDecidedWaiters(key string) {
 		}
 		return true
 	})
+}
+
+// watchAccess returns an error when the caller may no longer read the queue of name, or when ctx ends.
+// Its watch excludes all events, and a revocation ends it.
+func (s *Service) watchAccess(ctx context.Context, name layout.Name) error {
+	const recheckInterval = time.Second
+	filters := []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT, etcdserverpb.WatchCreateRequest_NODELETE}
+	for {
+		watchCtx, cancel := context.WithCancel(ctx)
+		stream, err := s.startWatch(watchCtx, name, &etcdserverpb.WatchCreateRequest{Filters: filters})
+		for response := new(etcdserverpb.WatchResponse); err == nil && !response.Canceled; {
+			response, err = stream.Recv()
+		}
+		cancel()
+		if _, err := s.confirmAccess(ctx, name); err != nil && !isTransient(err) {
+			return err
+		}
+		if !clock.SleepUnlessDone(ctx, recheckInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// getSuccessor returns the contender after the holder, or nil.
+func (q *queue) getSuccessor() *mvccpb.KeyValue {
+	if q.order.Len() < 2 {
+		return nil
+	}
+	return q.order.Front().Next().Value.(*mvccpb.KeyValue)
 }

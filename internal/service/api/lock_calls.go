@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/lockcall"
+	"quorate/internal/wire/lockcallpb"
+)
+
+// LeaveLockCalls implements lockcallpb.LockCallsServer.Leave. It needs no credentials, which a failed call may have lost.
+// A request with an unknown secret never reaches the log, and succeeds: no Join of that process can still write a key.
+func (b *Backend) LeaveLockCalls(ctx context.Context, request *lockcallpb.LeaveRequest) (*lockcallpb.LeaveResponse, error) {
+	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
+	if !isValid {
+		return nil, fsm.ErrInvalidSecret
+	}
+	if !b.machine.HasLockProcess(secret) {
+		if err := b.waitForBarrier(ctx); err != nil || !b.machine.HasLockProcess(secret) {
+			return &lockcallpb.LeaveResponse{}, err
+		}
+	}
+	message, _ := proto.Marshal(request)
+	if err := checkRequestSize(message); err != nil {
+		return nil, err
+	}
+	_, err := b.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindLeaveLockCalls, auth.Identity{}, message))
+	return &lockcallpb.LeaveResponse{}, convertError(err)
+}
+
+// DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read barrier.
+// Only one process of a member passes those at a time, and the command names only processes from before it, so even a delayed one stops no later process.
+func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Secret) error {
+	if b.hasDroppedLockCalls.Load() {
+		return nil
+	}
+	for _, secret := range b.machine.ListLockProcesses(uint64(b.replica.GetStatus().MemberID)) {
+		if secret == ownSecret {
+			continue
+		}
+		if _, err := b.LeaveLockCalls(ctx, &lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true}); err != nil {
+			return err
+		}
+	}
+	b.hasDroppedLockCalls.Store(true)
+	return nil
+}

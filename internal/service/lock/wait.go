@@ -1,0 +1,63 @@
+package lock
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/rpc"
+)
+
+var errIncompleteWait = status.Error(codes.InvalidArgument,
+	"quorate: Wait needs the key and the token of a contender, as Acquire returns them")
+
+// handleWait serves Coordination.Wait. It writes nothing, so a failed call leaves the contender in its queue.
+func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
+	var request coordinationpb.WaitRequest
+	err := rpc.UnmarshalMessage(message, &request)
+	if err == nil && (layout.ParseName(request.Key) == "" || request.Token <= 0) {
+		err = errIncompleteWait
+	}
+	if err != nil {
+		call.Fail(flushQueue, err)
+		return
+	}
+	w := s.admitWaiter(flushQueue, call, request.Key, len(message))
+	if w == nil {
+		return
+	}
+	w.completeCall = func(flushQueue *rpc.FlushQueue, header *etcdserverpb.ResponseHeader, err error) {
+		s.finishCall(w)
+		switch {
+		case errors.Is(err, errContenderLost):
+			go s.failLostWaiter(w)
+		case err != nil:
+			call.Fail(flushQueue, err)
+		default:
+			// WaitResponse has the same encoding.
+			encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
+			call.Reply(flushQueue, encoded)
+		}
+	}
+	w.beginWaiting(flushQueue, request.Token, 0, nil)
+}
+
+// failLostWaiter tells a lost contender from a cluster that has none yet, which a read of the key cannot.
+func (s *Service) failLostWaiter(w *waiter) {
+	request := &coordinationpb.ListContendersRequest{Name: []byte(layout.ParseName(w.key)), Limit: 1, OmitValues: true}
+	ctx := rpc.WithCallInfo(context.Background(), w.info)
+	_, err := coordinationpb.NewCoordinationClient(s.conn).ListContenders(ctx, request)
+	if coordinationpb.GetFailure(err).GetReason() != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED {
+		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_CONTENDER_LOST}
+		err = failure.NewError("quorate: the key %.256q is no waiting or granted contender with the token %d", w.key, w.token)
+	}
+	var flushQueue rpc.FlushQueue
+	w.call.Fail(&flushQueue, err)
+	flushQueue.Flush()
+}
