@@ -10,6 +10,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/server"
 	"quorate/internal/service/api"
+	"quorate/internal/state/fsm"
 	"quorate/internal/transport/netaddr"
 )
 
@@ -39,7 +40,7 @@ func newServeCommand() *cobra.Command {
 			config.UseLeaderLease = readMode == "lease"
 			err := server.Run(command.Context(), config)
 			switch {
-			case errors.Is(err, replica.ErrDiverged):
+			case errors.Is(err, replica.ErrDiverged), errors.Is(err, server.ErrAmbiguousContenders):
 				return reportFailure(command, exitNoRestart, "%v", err)
 			case errors.Is(err, replica.ErrRemoved):
 				return reportFailure(command, exitNoRestart, "%v; to rejoin a healthy cluster, rename %s and run `quorate member add`", err, config.DataDirectory)
@@ -65,6 +66,8 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
+	flags.Var(choiceFlag{value: (*string)(&config.AmbiguousContenders), choices: []string{string(fsm.AmbiguousAsData)}},
+		"ambiguous-contenders", "treat the keys that a start on data of release 0.3 or earlier has listed as data")
 	addChoiceFlag(flags, new(string), "transport", "", "native", "grpc-go")
 	_ = flags.MarkDeprecated("transport", "the native transport serves every client") // The flag exists.
 

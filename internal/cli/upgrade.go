@@ -2,14 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/api"
 	"quorate/internal/state/fsm"
@@ -28,7 +24,7 @@ func newUpgradeCommand() *cobra.Command {
 	addAmbiguousFlag(finalize, &request.AmbiguousContenders)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			if err := checkMemberReleases(command.Context(), &memberAdmin{options: options, client: client}); err != nil {
+			if err := checkEndpointRelease(command.Context(), options, client); err != nil {
 				return err
 			}
 			ctx, cancel := options.newRequestContext(command.Context())
@@ -38,7 +34,7 @@ func newUpgradeCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case info.SupportedVersion < fsm.NewestVersion:
-				return fmt.Errorf("the endpoint runs a release that supports cluster version %d, expected %d: upgrade it", info.SupportedVersion, fsm.NewestVersion)
+				return describeOlderEndpoint(info)
 			case options.isJSON:
 				return printJSON(command.OutOrStdout(), info)
 			}
@@ -51,33 +47,24 @@ func newUpgradeCommand() *cobra.Command {
 	return command
 }
 
-// checkMemberReleases precedes the request, because a replica of an earlier release would raise the cluster to its own newest version.
-func checkMemberReleases(ctx context.Context, admin *memberAdmin) error {
-	endpointInfo, err := requestVersion(ctx, admin.options, admin.client, api.DescribeVersionMethod)
-	// One version below the newest, such a replica has nothing to raise.
-	if err != nil || endpointInfo.ClusterVersion >= fsm.NewestVersion-1 {
-		return err
-	}
-	statuses, err := collectStatuses(ctx, admin)
-	for _, row := range statuses {
-		if row.SupportedVersion == 0 {
-			err = errors.Join(err, fmt.Errorf("member %q does not answer on its client address %s: %s", row.Name, row.ClientAddress, strings.Join(row.Problems, "; ")))
-		} else if row.SupportedVersion < fsm.NewestVersion {
-			err = errors.Join(err, fmt.Errorf("%q runs a release that supports cluster version %d, expected %d: upgrade it", row.Name, row.SupportedVersion, fsm.NewestVersion))
-		}
+// checkEndpointRelease precedes the request, because an earlier release would raise the cluster to its own newest version.
+func checkEndpointRelease(ctx context.Context, options *connectionOptions, client *clientv3.Client) error {
+	info, err := requestVersion(ctx, options, client, api.DescribeVersionMethod)
+	if err == nil && info.SupportedVersion < fsm.NewestVersion {
+		return describeOlderEndpoint(info)
 	}
 	return err
 }
 
-// requestVersion describes a release without the version service as one of version 1.
+func describeOlderEndpoint(info api.VersionInfo) error {
+	return fmt.Errorf("the endpoint runs a release that supports cluster version %d, expected %d: upgrade it",
+		info.SupportedVersion, fsm.NewestVersion)
+}
+
 func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method api.VersionMethod) (api.VersionInfo, error) {
 	ctx, cancel := options.newRequestContext(ctx)
 	defer cancel()
-	info, err := method.SendRequest(ctx, client.ActiveConnection(), api.VersionRequest{})
-	if status.Code(err) == codes.Unimplemented {
-		return api.VersionInfo{Release: "0.1.x", ClusterVersion: fsm.Version1, SupportedVersion: fsm.Version1}, nil
-	}
-	return info, err
+	return method.SendRequest(ctx, client.ActiveConnection(), api.VersionRequest{})
 }
 
 // describeClusterVersion returns "" if no member has answered.

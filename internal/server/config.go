@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/netaddr"
@@ -28,6 +29,8 @@ type Config struct {
 	DataDirectory    string
 	WitnessDirectory string
 	Zone, LeaderZone string
+	// AmbiguousContenders is empty or fsm.AmbiguousAsData. It applies only to data below cluster version 4.
+	AmbiguousContenders fsm.AmbiguousChoice
 
 	ListenClient    string
 	ListenPeer      string

@@ -2,12 +2,18 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/peer"
 )
+
+// ErrAmbiguousContenders stops a replica whose older data needs the operator's choice. It does not wait for that
+// choice, because the leases would expire meanwhile.
+var ErrAmbiguousContenders = errors.New("`quorate serve` accepts only =data, so first stop every process that holds such a key")
 
 // raiseToMinVersion raises the data of cluster versions 1 to 3, which the replica does not serve, to
 // peer.MinClusterVersion. It collects no promises, so a member may be down: the handshake has each member that
@@ -23,6 +29,9 @@ func (s *server) raiseToMinVersion(ctx context.Context) error {
 		storedVersion := machine.GetVersion()
 		if storedVersion >= peer.MinClusterVersion {
 			break
+		}
+		if _, err := s.config.AmbiguousContenders.SelectContenders(machine.ListAmbiguousContenders()); err != nil {
+			return fmt.Errorf("%w\n%w", err, ErrAmbiguousContenders)
 		}
 		if err := s.transport.PromiseMinVersion(); err != nil {
 			return err
