@@ -180,17 +180,20 @@ func testEveryMethod(c coordinationCaller) {
 		t.Errorf("Release returned %v", released)
 	}
 	requireState(cpb.ContenderState_CONTENDER_STATE_GRANTED)
+	testutil.RequireResult(c.Wait(ctx, &cpb.WaitRequest{Key: waiter.Key, Token: waiter.Token}))(t)
 
 	broken := testutil.RequireResult(c.Break(ctx, &cpb.BreakRequest{Name: c.name, Token: waiter.Token}))(t)
 	requireState(cpb.ContenderState_CONTENDER_STATE_BROKEN)
 	c.requireLossRevision(waiter.Lease, broken.Header.Revision)
+	_, err = c.Wait(ctx, &cpb.WaitRequest{Key: holder.Key, Token: holder.Token})
+	c.requireFailure(err, codes.FailedPrecondition, cpb.Failure_REASON_CONTENDER_LOST)
 }
 
 func TestCoordinationWorksOnEveryPath(t *testing.T) {
 	t.Parallel()
 	replica := runOnEveryPath(t, nil, func(*cluster.Cluster) {}, testEveryMethod)
 	metrics := string(replica.FetchPage("/metrics"))
-	expectedLines := []string{`request_failures_total{code="Aborted",method="Release"} 4`}
+	expectedLines := []string{`request_failures_total{code="Aborted",method="Release"} 4`, "lock_holders 4", "lock_waiters 0"}
 	for _, method := range []string{"Release", "Proclaim", "Transfer", "Break", "RaiseEpoch"} {
 		expectedLines = append(expectedLines, fmt.Sprintf("request_duration_seconds_count{method=%q} 4", method))
 	}

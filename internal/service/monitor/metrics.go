@@ -39,6 +39,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	m.collectConsensus(metrics)
 	m.collectRequests(metrics)
 	m.collectStore(metrics)
+	m.collectLocks(metrics)
 	m.collectHealth(metrics)
 }
 
