@@ -280,3 +280,23 @@ func TestFalseClaimAffectsOnlyItsCaller(t *testing.T) {
 		testutil.RequireNoError(t, testutil.RequireResult(store.Lock(ctx, "job"))(t).Unlock())
 	}
 }
+
+// The header of the `created` response repeats the start revision, which the cluster has not reached.
+func TestWatchOfFutureRevisionIsNoEvidenceOfRollback(t *testing.T) {
+	t.Parallel()
+	ctx, p := newTestContext(t), startAccessPaths(t)
+	create := &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 1 << 40}
+	for _, store := range p.stores {
+		stream := testutil.RequireResult(pb.NewWatchClient(store.GetConnection()).Watch(ctx))(t)
+		testutil.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		testutil.RequireResult(stream.Recv())(t)
+	}
+	putValue(t, p.host.NewClient(), "key", "value")
+	p.replica.Kill()
+	p.rack.Kill()
+	p.StartAll()
+	p.rack.Start()
+	for _, store := range p.stores {
+		testutil.RequireResult(store.Get(ctx, "key"))(t)
+	}
+}
