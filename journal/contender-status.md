@@ -42,12 +42,16 @@ and `member remove` took a holder behind one for a waiter and [deleted it](lock-
 
 **Cost.** The entry needs an [index](contender-index.md), and watchers see one more put of a moved key.
 
-**Still open.** No rule can find a move that is compacted. Take two histories that create the leases 1 and 2. One puts `n/1` with lease 1 and then with lease 2, and the other puts it with lease 2 twice.
+**What no rule decides.** No rule can find a move that is compacted. Take two histories that create the leases 1 and 2. One puts `n/1` with lease 1 and then with lease 2, and the other puts it with lease 2 twice.
 After a compaction both have the same keys, revisions, versions and leases, yet only the first has a contender. Any rule therefore ignores a holder or blocks a lock by data.
 
 A key without a lease is not marked either. Take two histories that put `n/1` with lease 1 and then without a lease. In one its holder still works. In the other it has ended, its lease serves other keys or has expired, and the lock
 has been free ever since, as version 3 defines it. The logs are equal. Marking the key blocks the second lock for ever, because no lease deletes it, and puts it ahead of whoever holds that lock by then.
-`TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored` shows both cases.
+
+**So the operator decides**, from release 0.5. `upgrade finalize` and `import` list both kinds of key and need `--ambiguous-contenders`.
+The replica that receives the request scans the store through a view, and the entry carries the chosen keys with their create revisions. A flag in the entry would have been shorter, but every replica would scan all keys in apply.
+Keys without a lease whose creation is compacted are not listed: `users/123` is such a key. A restore needs no choice, because it ends every lease.
+`TestContenderThatMovedBeforeFinalizeNeedsChoice` and `TestImportNeedsChoiceForKeyWhoseCreationIsCompacted` show both cases.
 
 **Tests.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten, and `TestResumedLeaderOfEarlierReleaseKeepsElection` with the processes of each release.
 
@@ -57,7 +61,7 @@ A tester (a model) that wrote none of the code read that `snapshot export` drops
 
 **Fix.** The export writes one earlier version of each moved contender, with the lease of its name. It lies below the compacted revision, so no client of etcd can read it.
 
-**What remains.** etcd's next compaction removes that version, which is the open case above. Data that was attached to the lease of its name is imported as a contender, which it also is in etcd.
+**What remains.** etcd's next compaction removes that version, which makes the key ambiguous. Data that was attached to the lease of its name is imported as a contender, which it also is in etcd.
 
 **Test.** `TestExportAndImportKeepMovedContender`.
 
