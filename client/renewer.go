@@ -13,7 +13,7 @@ import (
 
 // renewer sends renewals on a connection of their own, where they do not wait behind the client's large responses.
 // A late renewal is hedged: it is also sent on the client's main connection, and then on new connections to other
-// endpoints. These connections need no probe, because each call names the cluster.
+// endpoints.
 type renewer struct {
 	connection *connection
 
@@ -24,6 +24,10 @@ type renewer struct {
 	alternativeOpenTime time.Duration
 	addressIndex        int
 }
+
+// assumedIdentity is that of a renewal link before its first answer. Its first renewal replaces the probe of other
+// links, which a proxy answers only after earlier writes.
+var assumedIdentity = &serverIdentity{}
 
 // renewal is the answer to one attempt.
 type renewal struct {
@@ -93,9 +97,18 @@ func (r *renewer) renewOnLink(ctx context.Context, s *Session, l *link, answers 
 
 func (a *renewal) buildSender(leaseID int64) sendFunc {
 	return func(ctx context.Context, l *link) (err error) {
+		seenRevision := l.cluster.highestRevision.Load()
 		a.sendTime = readClock()
 		a.response, err = coordinationpb.NewCoordinationClient(l).Renew(ctx, &coordinationpb.RenewRequest{Lease: leaseID})
-		return err
+		if err != nil || l.identity.Load() != assumedIdentity {
+			return err
+		}
+		if a.response.Header.GetRevision() < seenRevision {
+			// Only the probe tells a server that lags from one that was rolled back.
+			return l.identifyServer(ctx, l.cluster)
+		}
+		l.identity.Store(&serverIdentity{})
+		return nil
 	}
 }
 
@@ -172,6 +185,7 @@ func (r *renewer) openLink(c *cluster, address string) *link {
 		l.isBroken.Store(true)
 	}
 	l.cluster = c
+	l.identity.Store(assumedIdentity)
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	if err == nil {
 		context.AfterFunc(l.ctx, func() { l.channel.Close() })
