@@ -98,6 +98,8 @@ lint-python: bin/python python-proto
 # The output of Debian's protoc 3.21 runs on every supported protobuf release. That of a newer one does not.
 python-proto:
 	cd python/src && /usr/bin/protoc --python_out . --pyi_out . quorate/_etcd.proto
+	/usr/bin/protoc --python_out python/src --pyi_out python/src \
+		--proto_path quorate/_coordination.proto=api/coordinationpb/coordination.proto quorate/_coordination.proto
 
 go-proto: bin/protoc-gen-go bin/protoc-gen-go-grpc
 	PATH=$(CURDIR)/bin /usr/bin/protoc --go_out . --go-grpc_out . --go_opt module=quorate --go-grpc_opt module=quorate \

@@ -1,6 +1,7 @@
 """Real servers from ../bin, which `make test-python` builds."""
 
 import contextlib
+import logging
 import pathlib
 import random
 import socket
@@ -8,11 +9,16 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent import futures
+from typing import TypeVar
 
 import pytest
+from google.protobuf.message import Message
 
 import quorate
+from quorate._context import Context
+from quorate._link import Link, Metadata, Response
 
 BIN_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "bin"
 TIMEOUT = 60
@@ -20,8 +26,12 @@ TIMEOUT = 60
 LONG_TTL = 600
 # No outgoing connection has this source address, so a free port stays free.
 HOST = f"127.0.{random.randint(1, 254)}.{random.randint(1, 254)}"
+WORKER_TLS_FLAGS = "--cacert ca.crt --cert worker-client.crt --key worker-client.key"
 
 OpenClient = Callable[[], quorate.Client]
+Result = TypeVar("Result")
+#: It gets the context and the request of a unary call, and the function that sends it. It returns the response.
+Interceptor = Callable[[Context, Message, Callable[[], Awaitable[object]]], Awaitable[object]]
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -31,8 +41,22 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.01)
 
 
+def run_in_loop(client: quorate.Client, operation: Callable[[Context], Awaitable[Result]]) -> Result:
+    return client._runtime.run_call(client._context, operation, timeout=TIMEOUT)
+
+
+def send_request(client: quorate.Client, method: str, request: Message, response_type: type[Response]) -> Response:
+    return run_in_loop(client, lambda context: client._connection.send_request(context, method, request, response_type))
+
+
+def start_acquisition(client: quorate.Client, name: str, expected_contender_count: int) -> futures.Future[quorate.Lock]:
+    acquisition = futures.ThreadPoolExecutor(1).submit(client.acquire_lock, name, TIMEOUT)
+    wait_until(lambda: len(client.list_keys(name + "/")) == expected_contender_count)
+    return acquisition
+
+
 def find_free_address() -> str:
-    """Leave the port in TIME_WAIT. A server with SO_REUSEADDR can listen on it, but for 60 s no bind to port 0 selects it."""
+    """Leave the port in TIME_WAIT: a server with SO_REUSEADDR can use it, but for 60 s no bind to port 0 gets it."""
     with socket.create_server((HOST, 0)) as listener, socket.socket() as connection:
         connection.connect(listener.getsockname())
         listener.accept()[0].close()
@@ -56,11 +80,26 @@ class Deployment(contextlib.ExitStack):
     def run_program(self, command_line: str) -> None:
         assert self.start_program(command_line).wait(TIMEOUT) == 0
 
-    def start_replica(self, flags: str = "") -> subprocess.Popen[bytes]:
-        """Start a new cluster of one replica."""
+    def start_replica(self, flags: str = "", data_directory: str = "") -> subprocess.Popen[bytes]:
+        """Start a cluster of one replica. Without data_directory, it is a new one."""
         witness_directory = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        paths = f"--data-dir {tempfile.mkdtemp(dir=self.directory)} --witness-dir {witness_directory}"
-        return self.start_program(f"quorate serve {paths} --listen-client {self.address} --listen-peer {find_free_address()} {flags}")
+        paths = f"--data-dir {data_directory or tempfile.mkdtemp(dir=self.directory)} --witness-dir {witness_directory}"
+        return self.start_program(
+            f"quorate serve {paths} --listen-client {self.address} --listen-peer {find_free_address()} {flags}"
+        )
+
+    def restart_replica(self, replica: subprocess.Popen[bytes]) -> subprocess.Popen[bytes]:
+        replica.kill()
+        replica.wait()
+        assert isinstance(replica.args, list)
+        return self.start_program(" ".join(["quorate", *replica.args[1:]]))
+
+    def open_client(self, ttl: float = LONG_TTL) -> quorate.Client:
+        return self.enter_context(quorate.Client(self.address, ttl=ttl, request_timeout=TIMEOUT))
+
+    def run_plain_etcdctl(self, arguments: str) -> None:
+        flags = f"--dial-timeout {TIMEOUT}s --command-timeout {TIMEOUT}s"
+        self.run_program(f"etcdctl --endpoints {self.address} {flags} {arguments}")
 
     def start_relay(self, get_delay: Callable[[int], float]) -> str:
         """Return the address of a relay that delays each chunk of responses by get_delay of its length."""
@@ -84,12 +123,15 @@ class Deployment(contextlib.ExitStack):
         threading.Thread(target=accept_connections, daemon=True).start()
         return f"{HOST}:{listener.getsockname()[1]}"
 
-    def start_tls_replica(self) -> subprocess.Popen[bytes]:
+    def start_tls_replica(self, data_directory: str = "") -> subprocess.Popen[bytes]:
         self.run_program(f"quorate tls --output-dir . --replica n1={HOST} --client root --client worker")
-        return self.start_replica("--cert-file n1-server.crt --key-file n1-server.key --trusted-ca-file ca.crt")
+        return self.start_replica(
+            "--cert-file n1-server.crt --key-file n1-server.key --trusted-ca-file ca.crt", data_directory
+        )
 
     def run_etcdctl(self, arguments: str) -> None:
-        flags = f"--cacert ca.crt --cert root-client.crt --key root-client.key --dial-timeout {TIMEOUT}s --command-timeout {TIMEOUT}s"
+        flags = "--cacert ca.crt --cert root-client.crt --key root-client.key"
+        flags += f" --dial-timeout {TIMEOUT}s --command-timeout {TIMEOUT}s"
         self.run_program(f"etcdctl --endpoints https://{self.address} {flags} {arguments}")
 
     def enable_auth(self) -> None:
@@ -101,7 +143,9 @@ class Deployment(contextlib.ExitStack):
         self.run_etcdctl("auth enable")
 
     def open_tls_client(self, user: str, username: str = "", password: str = "") -> quorate.Client:
-        ca_file, cert_file, key_file = (self.directory / name for name in ("ca.crt", f"{user}-client.crt", f"{user}-client.key"))
+        ca_file, cert_file, key_file = (
+            self.directory / name for name in ("ca.crt", f"{user}-client.crt", f"{user}-client.key")
+        )
         return quorate.Client(
             self.address,
             ca_file=ca_file,
@@ -112,6 +156,32 @@ class Deployment(contextlib.ExitStack):
             ttl=LONG_TTL,
             request_timeout=TIMEOUT,
         )
+
+
+@pytest.fixture(autouse=True)
+def _reject_logged_errors(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
+    """Fail a test in which a background task or a callback has raised an exception."""
+    yield
+    assert not [record.getMessage() for record in caplog.get_records("call") if record.levelno >= logging.ERROR]
+
+
+@pytest.fixture
+def interceptors(monkeypatch: pytest.MonkeyPatch) -> dict[str, Interceptor]:
+    """Return the interceptors of the package's unary calls by method name, such as Acquire."""
+    by_method: dict[str, Interceptor] = {}
+    call_method = Link.call_method
+
+    async def intercept_call(
+        link: Link, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata
+    ) -> object:
+        def send_call() -> Awaitable[Response]:
+            return call_method(link, context, method, request, response_type, metadata)
+
+        interceptor = by_method.get(method.rpartition("/")[2])
+        return await (interceptor(context, request, send_call) if interceptor else send_call())
+
+    monkeypatch.setattr(Link, "call_method", intercept_call)
+    return by_method
 
 
 @pytest.fixture
@@ -129,22 +199,15 @@ def secured_deployment() -> Iterator[Deployment]:
         yield processes
 
 
-@pytest.fixture(scope="session", params=["certificate", "password", "proxy socket", "etcd"])
+@pytest.fixture(scope="session", params=["certificate", "password", "proxy socket"])
 def open_client(request: pytest.FixtureRequest, secured_deployment: Deployment) -> OpenClient:
     if request.param == "certificate":
         return lambda: secured_deployment.open_tls_client("worker")
     if request.param == "password":
         return lambda: secured_deployment.open_tls_client("root", "worker", "password")
-    if request.param == "etcd":
-        endpoint, peer_url = f"http://{find_free_address()}", f"http://{find_free_address()}"
-        peer_flags = f"--listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url} --initial-cluster default={peer_url}"
-        secured_deployment.start_program(
-            f"etcd --unsafe-no-fsync --listen-client-urls {endpoint} --advertise-client-urls {endpoint} {peer_flags}"
-        )
-    else:
-        endpoint = f"unix:{secured_deployment.directory}/socket"
-        upstream_flags = f"--endpoints {secured_deployment.address} --cacert ca.crt --cert worker-client.crt --key worker-client.key"
-        secured_deployment.start_program(f"quorate proxy --listen {endpoint} --lend-identity {upstream_flags}")
+    endpoint = f"unix:{secured_deployment.directory}/socket"
+    upstream_flags = f"--endpoints {secured_deployment.address} {WORKER_TLS_FLAGS}"
+    secured_deployment.start_program(f"quorate proxy --listen {endpoint} --lend-identity {upstream_flags}")
     return lambda: quorate.Client(endpoint, ttl=LONG_TTL, request_timeout=TIMEOUT)
 
 

@@ -1,24 +1,20 @@
-"""Every call, against a replica with TLS and auth, a proxy's Unix socket, and etcd."""
+"""Every call, against a replica with TLS and auth, and a proxy's Unix socket."""
 
 import contextlib
 import queue
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, OpenClient, wait_until
+from conftest import TIMEOUT, OpenClient, start_acquisition, wait_until
 
 import quorate
 from quorate import Delete, Get, HasRevision, HasValue, Put
 
 
-def start_acquisition(client: quorate.Client, expected_contender_count: int) -> futures.Future[quorate.Lock]:
-    acquisition = futures.ThreadPoolExecutor(1).submit(client.acquire_lock, "jobs/a", TIMEOUT)
-    wait_until(lambda: sum(not stored.key.endswith("/waiting") for stored in client.list_keys("jobs/a/")) == expected_contender_count)
-    return acquisition
-
-
 def take_try_lock(client: quorate.Client) -> quorate.TransactionResult:
-    return client.run_transaction(Put("jobs/a", "", client.open_session().lease_id), conditions=[HasRevision("jobs/a", 0)])
+    return client.run_transaction(
+        Put("jobs/a", "", client.open_session().lease_id), conditions=[HasRevision("jobs/a", 0)]
+    )
 
 
 def test_transactions_are_conditional(client: quorate.Client) -> None:
@@ -27,7 +23,9 @@ def test_transactions_are_conditional(client: quorate.Client) -> None:
     assert client.get_key("jobs/k") == quorate.KeyValue("jobs/k", b"\0\xff", revision, revision, 1, 0)
     assert not client.run_transaction(Delete("jobs/k"), conditions=[HasRevision("jobs/k", 0)]).succeeded
     assert not client.run_transaction(Delete("jobs/k"), conditions=[HasValue("jobs/k", "")]).succeeded
-    result = client.run_transaction(Put("jobs/\udcff", "é"), Get("jobs/\udcff"), conditions=[HasRevision("jobs/k", revision)])
+    result = client.run_transaction(
+        Put("jobs/\udcff", "é"), Get("jobs/\udcff"), conditions=[HasRevision("jobs/k", revision)]
+    )
     assert result.keys["jobs/\udcff"].value == "é".encode()
     client.delete_key("jobs/k")
     assert [stored.key for stored in client.list_keys("jobs/")] == ["jobs/\udcff"]
@@ -52,26 +50,41 @@ def test_lock_excludes_try_lock(client: quorate.Client) -> None:
     assert not take_try_lock(client).succeeded
     holder.close()
 
-    # A holder of etcd's Lock service has no guard, and admits a try-lock.
-    stock_holder = client.open_session()
-    client.put_key(f"jobs/a/{stock_holder.lease_id:x}", "", stock_holder.lease_id)
-    waiter = start_acquisition(client, 2)
-    _, contender, marker = sorted(client.list_keys("jobs/a/"), key=lambda stored: stored.create_revision)
-    assert (marker.key, marker.value, marker.lease_id) == (contender.key + "/waiting", contender.key.encode(), contender.lease_id)
-    try_lock_token = take_try_lock(client).revision
-    stock_holder.close()
+    try_lock = take_try_lock(client)
+    assert try_lock.succeeded
+    waiter = start_acquisition(client, "jobs/a", 1)
     with pytest.raises(quorate.LockHeldError):
         client.try_lock("jobs/a")
     assert not futures.wait([waiter], 0.2).done
     client.delete_key("jobs/a")
-    assert waiter.result().token > try_lock_token
-    assert [stored.key for stored in client.list_keys("jobs/a/")] == [waiter.result().key]
+    assert waiter.result().token > try_lock.revision
+    assert [stored.key for stored in client.list_keys("jobs/")] == [waiter.result().key]
+
+
+def test_try_lock_does_not_overtake_waiter(client: quorate.Client) -> None:
+    stock_holder = client.open_session()
+    client.put_key(f"jobs/a/{stock_holder.lease_id:x}", "", stock_holder.lease_id)
+    waiter = start_acquisition(client, "jobs/a", 2)
+    with pytest.raises(quorate.RequestError) as refusal:
+        take_try_lock(client)
+    assert refusal.value.reason == "REASON_LOCK_IN_USE"
+    assert not futures.wait([waiter], 0.2).done
+    stock_holder.close()
+    assert waiter.result().is_valid()
+
+
+def test_lock_leaves_key_with_its_name_alone(client: quorate.Client) -> None:
+    with client.acquire_lock("jobs/counter") as lock:
+        assert client.get_key("jobs/counter") is None
+        assert client.run_transaction(Put("jobs/counter", "1"), conditions=[HasRevision("jobs/counter", 0)]).succeeded
+        revision = lock.commit_operations(Delete("jobs/counter")).revision
+        assert lock.commit_operations(Get("jobs/counter")) == quorate.TransactionResult(True, revision, {})
 
 
 def test_lock_ignores_data_and_nested_locks(client: quorate.Client) -> None:
     for index in range(10):
         client.acquire_lock(f"jobs/a/{index}")
-    for value in (b"replaces the guard", b"replaces data"):
+    for value in (b"creates data", b"replaces data"):
         with client.try_lock("jobs/a") as lock:
             lock.commit_operations(Put("jobs/a", value))
             with pytest.raises(quorate.LockHeldError):
@@ -92,7 +105,7 @@ def test_timeout_leaves_no_key(client: quorate.Client) -> None:
 def test_deleted_holder_is_told_and_fenced(client: quorate.Client) -> None:
     holder, causes = client.acquire_lock("jobs/a"), queue.Queue[quorate.QuorateError]()
     holder.add_end_callback(causes.put)
-    waiter = start_acquisition(client, 2)
+    waiter = start_acquisition(client, "jobs/a", 2)
     client.delete_key(holder.key)
     assert isinstance(causes.get(timeout=TIMEOUT), quorate.LockLostError)
     assert waiter.result().token > holder.token
@@ -116,7 +129,7 @@ def test_election_has_one_leader_at_a_time(client: quorate.Client) -> None:
 
     assert get_leader() is None
     with client.acquire_leadership("jobs/a", "first") as first:
-        second = start_acquisition(client, 2)
+        second = start_acquisition(client, "jobs/a", 2)
         assert get_leader() == (first.token, b"first")
     second.result().proclaim_value("second")
     assert get_leader() == (second.result().token, b"second")
@@ -126,9 +139,14 @@ def test_close_ends_sessions_locks_and_caches(client: quorate.Client, open_clien
     with open_client() as other:
         other.put_key("jobs/worker", "", other.open_session().lease_id)
         lock, cache = other.acquire_lock("jobs/a"), other.open_cache("jobs/other/")
-        waiter = start_acquisition(other, 2)
+        waiter = start_acquisition(other, "jobs/a", 2)
     assert client.list_keys("jobs/") == []
-    for call in (lock.raise_if_ended, waiter.result, other.open_session, lambda: cache.wait_for_change(cache.get_snapshot())):
+    for call in (
+        lock.raise_if_ended,
+        waiter.result,
+        other.open_session,
+        lambda: cache.wait_for_change(cache.get_snapshot()),
+    ):
         with pytest.raises(quorate.ClosedError):
             call()
 

@@ -11,7 +11,7 @@ from concurrent import futures
 
 import grpc
 import pytest
-from conftest import BIN_DIRECTORY, TIMEOUT, Deployment, wait_until
+from conftest import BIN_DIRECTORY, TIMEOUT, Deployment, find_free_address, wait_until
 
 import quorate
 from quorate import _etcd_pb2 as pb
@@ -25,9 +25,11 @@ class FakeServer:
         self.delay = 0.0
         self.transaction_errors: list[tuple[grpc.StatusCode, str]] = []
         self.transaction_count = 0
-        handlers = {"Txn": self._answer_transaction, "Range": self._answer_call, "AuthStatus": self._answer_call}
+        handlers = {"Txn": self._answer_transaction, "Range": self._answer_call, "Probe": self._answer_call}
+        handlers["ListContenders"] = self._answer_call
         methods = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in handlers.items()}
-        services = [grpc.method_handlers_generic_handler("etcdserverpb." + name, methods) for name in ("KV", "Auth")]
+        names = ("etcdserverpb.KV", "quorate.v1.Proxy", "quorate.v1.Coordination")
+        services = [grpc.method_handlers_generic_handler(name, methods) for name in names]
         self.server = grpc.server(futures.ThreadPoolExecutor(32), services)
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
@@ -50,8 +52,16 @@ class FakeServer:
         ("RESOURCE_EXHAUSTED", "etcdserver: too many requests", True),
         ("UNAVAILABLE", "there is no connection available", True),
         ("UNAVAILABLE", "etcdserver: request timed out", False),
-        ("RESOURCE_EXHAUSTED", "quorate: the revision of the response was compacted, and retaining it exceeds the output memory", False),
-        ("RESOURCE_EXHAUSTED", "quorate: the request was applied, but its response was dropped: etcdserver: too many requests", False),
+        (
+            "RESOURCE_EXHAUSTED",
+            "quorate: the revision of the response was compacted, and retaining it exceeds the output memory",
+            False,
+        ),
+        (
+            "RESOURCE_EXHAUSTED",
+            "quorate: the request was applied, but its response was dropped: etcdserver: too many requests",
+            False,
+        ),
     ],
 )
 def test_only_refused_write_is_repeated(deployment: Deployment, code: str, message: str, is_refusal: bool) -> None:
@@ -86,21 +96,20 @@ def test_client_ignores_other_cluster_at_one_endpoint(deployment: Deployment) ->
         assert foreign.transaction_count == 0
 
 
-def test_client_discards_former_cluster_and_reloads_certificates(deployment: Deployment) -> None:
-    replica = deployment.start_tls_replica()
-    with deployment.open_tls_client("root") as client:
-        client.put_key("config/former", "1")
-        lock, cache = client.acquire_lock("job"), client.open_cache("config/")
-        replica.kill()
-        replica.wait()
-        for name in ("ca.crt", "ca.key"):
-            (deployment.directory / name).unlink()
-        deployment.start_tls_replica()
-        assert lock.wait_until_ended(TIMEOUT)
-        with pytest.raises(quorate.ClusterChangedError):
-            lock.commit_operations()
-        client.acquire_lock("job").commit_operations(quorate.Put("config/new", "2"))
-        wait_until(lambda: cache.get_snapshot().values == {"config/new": b"2"})
+@pytest.mark.parametrize("server", ["etcd", "grpc-proxy"])
+def test_client_refuses_other_servers(deployment: Deployment, server: str) -> None:
+    url = f"http://{deployment.address}"
+    if server == "etcd":
+        peer_url = f"http://{find_free_address()}"
+        peer_flags = f"--listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url}"
+        client_flags = f"--listen-client-urls {url} --advertise-client-urls {url}"
+        deployment.start_program(f"etcd {client_flags} {peer_flags} --initial-cluster default={peer_url}")
+    else:
+        deployment.start_replica()
+        url = find_free_address()
+        deployment.start_program(f"etcd grpc-proxy start --endpoints {deployment.address} --listen-addr {url}")
+    with pytest.raises(quorate.UnsupportedServerError, match=r"is not Quorate 0\.5 or later"):
+        quorate.Client(url, request_timeout=TIMEOUT)
 
 
 def test_lock_ends_without_renewals(deployment: Deployment) -> None:

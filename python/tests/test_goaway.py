@@ -2,16 +2,18 @@
 
 import contextlib
 import functools
-import itertools
 import socket
+from collections.abc import AsyncIterator
 
 import pytest
 from conftest import HOST, TIMEOUT
 
 from quorate import _etcd_pb2 as pb
-from quorate._context import Context, start_thread
+from quorate._cluster import Cluster
+from quorate._context import Context
 from quorate._link import RANGE_METHOD, Link
 from quorate._resolver import Resolver
+from quorate._runtime import get_runtime, start_thread
 from quorate.errors import RequestError
 
 # The order of grpcio's operations varies. About 40% of the streams have the one that leaves a read pending.
@@ -38,25 +40,19 @@ def refuse_first_call(listener: socket.socket) -> None:
 
 @pytest.mark.parametrize("is_stream", [True, False])
 def test_call_ends_if_transparent_retry_cannot_connect(is_stream: bool) -> None:
-    error_codes: list[str] = []
+    async def generate_requests(_: Context) -> AsyncIterator[pb.WatchRequest]:
+        yield pb.WatchRequest()
 
-    def run_call(link: Link) -> None:
-        try:
-            if is_stream:
-                next(link.open_stream(Context(), "/etcdserverpb.Watch/Watch", iter([pb.WatchRequest()]), pb.WatchResponse, ()))
-            else:
-                link.call_method(Context(), RANGE_METHOD, pb.RangeRequest(), pb.RangeResponse, (), itertools.repeat(TIMEOUT))
-        except RequestError as error:
-            error_codes.append(error.code)
-
-    close_threads = []
-    for call_index in range(CALL_COUNT):
+    async def run_call(context: Context) -> None:
         listener = socket.create_server((HOST, 0))
-        link = Link(f"{HOST}:{listener.getsockname()[1]}", Resolver(), None, Context())
+        link = Link(f"{HOST}:{listener.getsockname()[1]}", Resolver(lambda _: None), None, Cluster(context), context)
         start_thread(functools.partial(refuse_first_call, listener))
-        start_thread(functools.partial(run_call, link)).join(TIMEOUT)
-        assert error_codes[call_index:] == ["UNAVAILABLE"]
-        close_threads.append(start_thread(link.close))
-    for thread in close_threads:
-        thread.join(TIMEOUT)
-        assert not thread.is_alive()
+        if is_stream:
+            await link.run_watch_stream(context, generate_requests, lambda _: None, ())
+        else:
+            await link.call_method(context, RANGE_METHOD, pb.RangeRequest(), pb.RangeResponse, ())
+
+    for _ in range(CALL_COUNT):
+        with pytest.raises(RequestError) as failure:
+            get_runtime().run_call(Context(), run_call, timeout=TIMEOUT)
+        assert failure.value.code == "UNAVAILABLE"

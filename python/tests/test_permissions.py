@@ -12,8 +12,12 @@ def open_worker(deployment: Deployment, ttl: int, address: str) -> quorate.Clien
     deployment.open_tls_client("root").close()
     deployment.enable_auth()
     deployment.run_etcdctl("role grant-permission worker --prefix readwrite denied/")
-    ca_file, cert_file, key_file = (deployment.directory / name for name in ("ca.crt", "worker-client.crt", "worker-client.key"))
-    return quorate.Client(address, ca_file=ca_file, cert_file=cert_file, key_file=key_file, ttl=ttl, request_timeout=TIMEOUT)
+    ca_file, cert_file, key_file = (
+        deployment.directory / name for name in ("ca.crt", "worker-client.crt", "worker-client.key")
+    )
+    return quorate.Client(
+        address, ca_file=ca_file, cert_file=cert_file, key_file=key_file, ttl=ttl, request_timeout=TIMEOUT
+    )
 
 
 def check_rejected_renewals(deployment: Deployment, session_count: int, response_delay: float) -> None:

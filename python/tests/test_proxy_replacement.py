@@ -5,7 +5,7 @@ import threading
 from concurrent import futures
 
 import grpc
-from conftest import TIMEOUT, Deployment, wait_until
+from conftest import TIMEOUT, WORKER_TLS_FLAGS, Deployment, wait_until
 
 import quorate
 from quorate import _etcd_pb2 as pb
@@ -16,7 +16,7 @@ PUT_REQUEST = bytes([0x0A, len(KEY)]) + KEY
 
 def test_replacement_fails_no_call_and_ends_no_watch(secured_deployment: Deployment) -> None:
     endpoint = f"unix:{secured_deployment.directory}/replaced"
-    upstream_flags = f"--endpoints {secured_deployment.address} --cacert ca.crt --cert worker-client.crt --key worker-client.key"
+    upstream_flags = f"--endpoints {secured_deployment.address} {WORKER_TLS_FLAGS}"
     command_line = f"quorate proxy --replace --listen {endpoint} --lend-identity {upstream_flags}"
     proxies = [secured_deployment.start_program(command_line)]
     stopped = threading.Event()

@@ -7,11 +7,10 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent import futures
 
-import pytest
 from conftest import HOST, TIMEOUT, Deployment, find_free_address
 
 import quorate
-from quorate._context import start_thread
+from quorate._runtime import start_thread
 
 TTL = 10
 
@@ -45,8 +44,10 @@ class Relay:
 
 
 @contextlib.contextmanager
-def reconnect_during_write(deployment: Deployment, open_session: Callable[[quorate.Client], quorate.Session]) -> Iterator[quorate.Session]:
-    """Yield the result of open_session after its connection was closed. A write occupies its proxy's uplink throughout the block."""
+def reconnect_during_write(
+    deployment: Deployment, open_session: Callable[[quorate.Client], quorate.Session]
+) -> Iterator[quorate.Session]:
+    """Yield the result of open_session after its connection was closed, while a write occupies its proxy's uplink."""
     rack_address, proxy_address = find_free_address(), find_free_address()
     deployment.start_replica()
     deployment.start_program(f"quorate proxy --listen {rack_address} --endpoints {deployment.address}")
@@ -70,8 +71,7 @@ def reconnect_during_write(deployment: Deployment, open_session: Callable[[quora
         uplink.bytes_per_second = float("inf")
 
 
-@pytest.mark.xfail(reason="journal/reconnection-behind-writes.md", run=bool(os.environ.get("QUORATE_KNOWN_ISSUES")))
-def test_known_issue_session_ends_at_reconnection_to_proxy_with_write_backlog(deployment: Deployment) -> None:
+def test_session_survives_reconnection_to_proxy_with_write_backlog(deployment: Deployment) -> None:
     with reconnect_during_write(deployment, quorate.Client.open_session) as session:
         time.sleep(TTL)
         assert session.is_valid()

@@ -7,28 +7,31 @@ from concurrent import futures
 
 import grpc
 import pytest
-from conftest import HOST, TIMEOUT, Deployment, wait_until
+from conftest import HOST, TIMEOUT, Deployment, run_in_loop, wait_until
 
 import quorate
 from quorate import _etcd_pb2 as pb
+from quorate._context import Context
 from quorate._key_watcher import KeyWatch, KeyWatcher
 
 
 class StreamServer:
-    """Answers reads at store_revision, and sends progress notices of watch_revision, as if those had waited in a queue."""
+    """Answers reads at store_revision, and sends progress notices of watch_revision, as if those were queued."""
 
     def __init__(self, deployment: Deployment) -> None:
         self.store_revision, self.watch_revision, self.range_count = 1, 1, 0
-        self.cancel_reason, self.max_range_limit = "", 0
+        self.cancel_reason = ""
+        self.start_revisions: list[int] = []
         self.has_more = self.truncates_stream = False
         self.answers_only_first_watch, self.watch_request_count = False, 0
         methods = {
             "Range": grpc.unary_unary_rpc_method_handler(self._answer_read, pb.RangeRequest.FromString),
-            "AuthStatus": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
+            "Probe": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
+            "ListContenders": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
             "Watch": grpc.stream_stream_rpc_method_handler(self._answer_watch, pb.WatchRequest.FromString),
         }
-        services = [grpc.method_handlers_generic_handler("etcdserverpb." + name, methods) for name in ("KV", "Auth", "Watch")]
-        services.append(grpc.method_handlers_generic_handler("quorate.v1.Proxy", {"Probe": methods["AuthStatus"]}))
+        names = ("etcdserverpb.KV", "etcdserverpb.Watch", "quorate.v1.Proxy", "quorate.v1.Coordination")
+        services = [grpc.method_handlers_generic_handler(name, methods) for name in names]
         server = grpc.server(futures.ThreadPoolExecutor(32), services)
         self.address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         server.start()
@@ -36,8 +39,6 @@ class StreamServer:
 
     def _answer_read(self, request: pb.RangeRequest, _context: grpc.ServicerContext) -> bytes:
         self.range_count += request.key == b"config/" and not request.count_only
-        if request.limit > self.max_range_limit:
-            self.max_range_limit = request.limit
         key_values = [pb.KeyValue(key=request.key)] if self.has_more else []
         return pb.RangeResponse(
             header=pb.Header(revision=self.store_revision), key_values=key_values, has_more=self.has_more
@@ -46,18 +47,20 @@ class StreamServer:
     def _answer_watch(self, requests: Iterator[pb.WatchRequest], context: grpc.ServicerContext) -> Iterator[bytes]:
         for request in requests:
             self.watch_request_count += 1
+            if request.HasField("creation"):
+                self.start_revisions.append(request.creation.start_revision)
             if self.answers_only_first_watch and self.watch_request_count > 1:
                 continue
             if self.truncates_stream:
                 self.truncates_stream = False
                 context.abort(grpc.StatusCode.INTERNAL, "unexpected EOF")
             if self.cancel_reason:
-                yield pb.WatchResponse(created=True, canceled=True, watch_id=-1, cancel_reason=self.cancel_reason).SerializeToString()
+                yield pb.WatchResponse(
+                    created=True, canceled=True, watch_id=-1, cancel_reason=self.cancel_reason
+                ).SerializeToString()
                 continue
             header = pb.Header(revision=self.watch_revision)
-            yield pb.WatchResponse(
-                header=header, created=request.HasField("creation"), watch_id=request.creation.watch_id
-            ).SerializeToString()
+            yield pb.WatchResponse(header=header, created=request.HasField("creation"), watch_id=0).SerializeToString()
 
 
 def test_lagging_cache_is_not_current(deployment: Deployment) -> None:
@@ -94,7 +97,10 @@ def test_large_responses_arrive_over_narrow_link(deployment: Deployment) -> None
     with quorate.Client(deployment.address, request_timeout=TIMEOUT) as writer:
         # Each connection passes 64 KiB of responses in 0.15 s.
         address = deployment.start_relay(lambda byte_count: 0.15 * byte_count / (1 << 16))
-        with quorate.Client(address, request_timeout=TIMEOUT / 2) as reader, quorate.Client(address, request_timeout=TIMEOUT) as watcher:
+        with (
+            quorate.Client(address, request_timeout=TIMEOUT / 2) as reader,
+            quorate.Client(address, request_timeout=TIMEOUT) as watcher,
+        ):
             cache = watcher.open_cache("config/")
             writer.put_key("config/large", value)
             assert [stored.value for stored in reader.list_keys("config/")] == [value]
@@ -130,7 +136,10 @@ def test_client_reaches_every_address_of_host_name(deployment: Deployment, monke
     monkeypatch.setattr(
         socket,
         "getaddrinfo",
-        lambda _, *rest, **options: [*resolve_name("127.0.0.1", *rest, **options), *resolve_name(HOST, *rest, **options)],
+        lambda _, *rest, **options: [
+            *resolve_name("127.0.0.1", *rest, **options),
+            *resolve_name(HOST, *rest, **options),
+        ],
     )
     for variable in ("grpc_proxy", "https_proxy", "http_proxy"):
         monkeypatch.delenv(variable, raising=False)
@@ -138,23 +147,30 @@ def test_client_reaches_every_address_of_host_name(deployment: Deployment, monke
         assert client.get_key("key") is None
 
 
-@pytest.mark.parametrize("cancel_reason", ["", "etcdserver: too many requests: the limit of 16384 watches per process is reached"])
+@pytest.mark.parametrize(
+    "cancel_reason", ["", "etcdserver: too many requests: the limit of 16384 watches per process is reached"]
+)
 def test_watches_of_locks_are_created_after_one_round_trip(deployment: Deployment, cancel_reason: str) -> None:
     server = StreamServer(deployment)
     server.answers_only_first_watch, server.cancel_reason = True, cancel_reason
     with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
-        watcher = KeyWatcher(client._connection, client._context)
-        for index in range(10):
-            watcher.add_watch(KeyWatch(client._context, b"%d" % index, 1, bool, lambda *_: None))
+
+        async def add_watches(_: Context) -> None:
+            watcher = KeyWatcher(client._connection, client._context)
+            for index in range(10):
+                watcher.add_watch(KeyWatch(client._context, b"%d" % index, 1, lambda _: None, lambda _: None), 0)
+
+        run_in_loop(client, add_watches)
         wait_until(lambda: server.watch_request_count >= 10)
 
 
-def test_cache_verification_reads_bounded_page_count(deployment: Deployment) -> None:
-    """etcd counts all remaining keys for each page, so pages of a constant size take quadratic time."""
-    server, key_count = StreamServer(deployment), 80_000
-    with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
-        cache = client.open_cache("config/")
-        cache._values = {b"config/%d" % index: b"" for index in range(key_count)}
-        with pytest.raises(quorate.ClusterChangedError):
-            cache._verify_values(client._context)
-    assert key_count / server.max_range_limit <= 8
+@pytest.mark.parametrize("listed_revision", [1, 7])
+def test_watch_of_cache_is_anchored_at_its_listing(deployment: Deployment, listed_revision: int) -> None:
+    """A stream that fails before its first event must not resume at the next server's current revision."""
+    server = StreamServer(deployment)
+    server.store_revision = listed_revision
+    server.watch_revision = 20
+    server.truncates_stream = True
+    with quorate.Client(server.address, request_timeout=TIMEOUT) as client, client.open_cache("config/"):
+        wait_until(lambda: len(server.start_revisions) >= 2)
+    assert server.start_revisions[:2] == [listed_revision + 1] * 2

@@ -1,4 +1,4 @@
-"""Sessions, fenced locks, elections and a cache on etcd's v3 API. It works with Quorate and with etcd.
+"""Sessions, fenced locks, elections and a cache on Quorate 0.5 or later.
 
 A lock ends before another holder can start, a call that fails leaves no lock behind,
 and a write that may have been applied is never repeated.
@@ -11,6 +11,7 @@ from .errors import (
     ClusterChangedError,
     CompactedError,
     DeadlineExceededError,
+    HistoryRolledBackError,
     LeaseEndedError,
     LeaseUnconfirmedError,
     LockHeldError,
@@ -19,6 +20,7 @@ from .errors import (
     QuorateError,
     RequestError,
     SessionEndedError,
+    UnsupportedServerError,
 )
 from .lock import Lock
 from .session import Session
@@ -37,6 +39,7 @@ __all__ = [
     "Get",
     "HasRevision",
     "HasValue",
+    "HistoryRolledBackError",
     "KeyValue",
     "LeaseEndedError",
     "LeaseUnconfirmedError",
@@ -52,4 +55,5 @@ __all__ = [
     "SessionEndedError",
     "Snapshot",
     "TransactionResult",
+    "UnsupportedServerError",
 ]

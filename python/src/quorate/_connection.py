@@ -3,27 +3,43 @@
 from __future__ import annotations
 
 import copy
-import os
-import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from google.protobuf.message import Message
 
+from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
+from ._cluster import Cluster
 from ._context import Context, jitter
 from ._failover import Selector
-from ._link import RANGE_METHOD, Cluster, Link, Metadata, Response
-from ._outcome import PERMISSION_DENIED_MESSAGE, TOKEN_MESSAGES, build_refusal, is_definite, is_transient, may_be_executed
+from ._link import COORDINATION_SERVICE, RANGE_METHOD, Link, Metadata, Response
+from ._outcome import (
+    PERMISSION_DENIED_MESSAGE,
+    TOKEN_MESSAGES,
+    build_refusal,
+    get_failure,
+    is_definite,
+    is_transient,
+    may_be_executed,
+)
 from .errors import DeadlineExceededError, OutcomeUnknownError, QuorateError, RequestError
 
 MIN_RETRY_DELAY = 0.01
 MAX_RETRY_DELAY = 0.5
+# It spreads the clients that wait for the end of a restore's delay.
+_MAX_RESTORE_JITTER = 1.0
 _PAGE_KEY_COUNT = 1000
-# It bounds the pages of a range of known size, because etcd counts all remaining keys for each.
-_MAX_PAGE_COUNT = 8
 
 _Result = TypeVar("_Result")
+Attempt = Callable[[Link, Metadata], Awaitable[_Result]]
+
+
+def describe_timeout(cause: QuorateError, last_failure: str) -> QuorateError:
+    """Return cause, with last_failure in its message if it is a timeout."""
+    if last_failure and isinstance(cause, DeadlineExceededError):
+        return DeadlineExceededError(f"{cause} (last attempt: {last_failure})")
+    return cause
 
 
 class Connection:
@@ -32,8 +48,8 @@ class Connection:
     def __init__(self, selector: Selector, login: pb.LoginRequest) -> None:
         self.selector = selector
         self._login = login
-        self._login_mutex = threading.Lock()
-        self._process_id = os.getpid()
+        # One login at a time on each link, so that a frozen server delays no login on another.
+        self._links_in_login: set[Link] = set()
         self._bound_cluster: Cluster | None = None
 
     def bind_cluster(self, cluster: Cluster) -> Connection:
@@ -42,94 +58,104 @@ class Connection:
         bound._bound_cluster = cluster
         return bound
 
-    def is_inherited(self) -> bool:
-        """Return whether this process is a fork, which lacks the client's threads."""
-        return os.getpid() != self._process_id
+    async def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
+        return await self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
-    def raise_if_inherited(self) -> None:
-        if self.is_inherited():
-            raise QuorateError("the Client was created before a fork: use the start method spawn, and one Client for each process")
-
-    def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
-        return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
-
-    def read_pages(
-        self, context: Context, key: bytes, range_end: bytes, revision: int = 0, expected_key_count: int = 0
-    ) -> tuple[list[pb.KeyValue], int]:
-        """Return the keys of a range at revision, or at the current one for 0, and the revision that was read."""
+    async def read_pages(self, context: Context, key: bytes, range_end: bytes) -> tuple[list[pb.KeyValue], int]:
+        """Return the keys of a range at one revision, and that revision. Call it only on a bound connection."""
         key_values: list[pb.KeyValue] = []
-        limit = max(_PAGE_KEY_COUNT, expected_key_count // _MAX_PAGE_COUNT + 1)
-        request = pb.RangeRequest(key=key, range_end=range_end, limit=limit, revision=revision)
+        request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
         while True:
-            page = self.read_range(context, request)
+            page = await self.read_range(context, request)
             key_values += page.key_values
             request.revision = request.revision or page.header.revision
             if not page.has_more:
                 return key_values, request.revision
             request.key = key_values[-1].key + b"\0"
 
-    def send_transaction(
-        self,
-        context: Context,
-        conditions: Sequence[pb.Compare],
-        operations: Sequence[pb.Operation],
-        else_reads: Sequence[pb.Operation] = (),
-        is_idempotent: bool = False,
-    ) -> pb.TxnResponse:
-        is_repeatable = is_idempotent or all(operation.HasField("range") for operation in operations)
-        request = pb.TxnRequest(conditions=conditions, operations=operations, else_operations=else_reads)
-        return self.send_request(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse, is_repeatable)
+    async def list_contenders(
+        self, context: Context, name: bytes = b"", lease_id: int = 0, limit: int = 0
+    ) -> tuple[list[coordination.Contender], int]:
+        """Return all contenders, or the first limit, without their values, and the revision of the first page."""
+        contenders: list[coordination.Contender] = []
+        request = coordination.ListContendersRequest(name=name, lease=lease_id, limit=limit, omit_values=True)
+        revision = 0
+        while True:
+            method = COORDINATION_SERVICE + "ListContenders"
+            page = await self.send_request(context, method, request, coordination.ListContendersResponse)
+            contenders += page.contenders
+            revision = revision or page.header.revision
+            if limit or not page.next_page_token:
+                return contenders, revision
+            request.page_token = page.next_page_token
 
-    def send_request(
+    async def send_transaction(
+        self, context: Context, conditions: Sequence[pb.Compare], operations: Sequence[pb.Operation]
+    ) -> pb.TxnResponse:
+        is_repeatable = all(operation.HasField("range") for operation in operations)
+        request = pb.TxnRequest(conditions=conditions, operations=operations)
+        return await self.send_request(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse, is_repeatable)
+
+    async def send_request(
         self, context: Context, method: str, request: Message, response_type: type[Response], is_repeatable: bool = True
     ) -> Response:
-        is_restarted, marker = False, object()
+        is_restarted = False
+        marker = object()
 
-        def send_attempt(link: Link, metadata: Metadata) -> Response:
+        async def send_attempt(link: Link, metadata: Metadata) -> Response:
             nonlocal is_restarted
             if is_restarted:
                 link.restarted_calls.add(marker)
             try:
-                return link.call_method(context, method, request, response_type, metadata, self.selector.generate_delays())
+                with self.selector.search_while_late():
+                    return await link.call_method(context, method, request, response_type, metadata)
             except RequestError as error:
                 is_restarted = error.code == "CANCELLED"
                 raise
             finally:
                 link.restarted_calls.discard(marker)
 
-        return self.retry_attempts(context, send_attempt, is_repeatable)
+        return await self.retry_attempts(context, send_attempt, is_repeatable)
 
-    def retry_attempts(self, context: Context, send_attempt: Callable[[Link, Metadata], _Result], is_repeatable: bool = True) -> _Result:
-        """Try again after a transient error. Unless is_repeatable, stop after the first attempt that may have been executed."""
-        self.raise_if_inherited()
-        delay, last_failure = MIN_RETRY_DELAY, ""
+    async def retry_attempts(
+        self, context: Context, send_attempt: Attempt[_Result], is_repeatable: bool = True
+    ) -> _Result:
+        """Try again after a transient error. Unless is_repeatable, stop after one that may have been executed."""
+        delay = MIN_RETRY_DELAY
         while not (cause := context.get_cause()):
             link = self.selector.current
-            if self._bound_cluster:
-                self._bound_cluster.context.raise_if_ended()
+            if cause := (self._bound_cluster or link.cluster).context.get_cause():
+                # After a rollback, only a search finds the restored cluster.
+                self.selector.request_search()
+                break
             try:
-                return self._send_with_token(context, link, send_attempt)
+                if link.is_broken:
+                    raise build_refusal(self.selector.last_failure)
+                return await self.send_with_token(context, link, send_attempt)
             except RequestError as error:
-                if error.code == "UNAVAILABLE":
+                restore_delay = get_failure(error).retry_delay_milliseconds / 1000
+                if error.code == "UNAVAILABLE" and not restore_delay:
                     self.selector.request_search()
                 if not is_repeatable and may_be_executed(error):
                     raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
                 if not is_transient(error):
                     raise
-                last_failure = error.message
+                context.last_failure = error.message
+            pause = (
+                restore_delay + jitter.uniform(0, _MAX_RESTORE_JITTER)
+                if restore_delay
+                else jitter.uniform(delay / 2, delay)
+            )
             with Context(context, link.use_context) as backoff:
-                backoff.sleep_unless_ended(jitter.uniform(delay / 2, delay))
+                await backoff.sleep_unless_ended(pause)
             delay = min(2 * delay, MAX_RETRY_DELAY)
-        if last_failure and isinstance(cause, DeadlineExceededError):
-            raise DeadlineExceededError(f"{cause} (last attempt: {last_failure})")
-        raise cause
+        raise describe_timeout(cause, context.last_failure)
 
-    def _send_with_token(self, context: Context, link: Link, send_attempt: Callable[[Link, Metadata], _Result]) -> _Result:
-        if link.is_broken:
-            raise build_refusal(self.selector.last_failure)
-        token = self._fetch_token(context, link) if self._login.name else ""
+    async def send_with_token(self, context: Context, link: Link, send_attempt: Attempt[_Result]) -> _Result:
+        """Make one attempt on link. If it needs a new token, raise a refusal, and log in at the next attempt."""
+        token = await self._fetch_token(context, link) if self._login.name else ""
         try:
-            return send_attempt(link, link.cluster.build_metadata() + ([("token", token)] if token else []))
+            return await send_attempt(link, link.cluster.build_metadata() + ([("token", token)] if token else []))
         except RequestError as error:
             # Without a token, the server has taken the user from the client's certificate since auth was enabled.
             lacks_token = not token and error.message == PERMISSION_DENIED_MESSAGE
@@ -137,24 +163,30 @@ class Connection:
                 raise
             if link.cluster.token == token:
                 link.cluster.token = None
-            if lacks_token and not self._fetch_token(context, link):
+            if lacks_token and not await self._fetch_token(context, link):
                 raise
             raise build_refusal(error.message) from None
 
-    def _fetch_token(self, context: Context, link: Link) -> str:
-        if not self._login_mutex.acquire(timeout=MIN_RETRY_DELAY):
-            raise build_refusal("a login is in progress")
-        try:
-            if (token := link.cluster.token) is None:
-                token = link.cluster.token = self._send_login(context, link)
-            return token
-        finally:
-            self._login_mutex.release()
+    async def _fetch_token(self, context: Context, link: Link) -> str:
+        cluster = link.cluster
+        if cluster.token is None:
+            if link in self._links_in_login:
+                raise build_refusal("a login is in progress")
+            self._links_in_login.add(link)
+            try:
+                cluster.token = await self._send_login(context, link)
+            finally:
+                self._links_in_login.discard(link)
+        return cluster.token
 
-    def _send_login(self, context: Context, link: Link) -> str:
+    async def _send_login(self, context: Context, link: Link) -> str:
         try:
-            delays, metadata = self.selector.generate_delays(), link.cluster.build_metadata()
-            return link.call_method(context, "/etcdserverpb.Auth/Authenticate", self._login, pb.LoginResponse, metadata, delays).token
+            with self.selector.search_while_late():
+                method = "/etcdserverpb.Auth/Authenticate"
+                response = await link.call_method(
+                    context, method, self._login, pb.LoginResponse, link.cluster.build_metadata()
+                )
+            return response.token
         except RequestError as error:
             if error.message == "etcdserver: authentication is not enabled":
                 return ""

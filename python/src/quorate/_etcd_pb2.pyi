@@ -7,29 +7,24 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Compare(_message.Message):
-    __slots__ = ["create_revision", "key", "lease_id", "mod_revision", "range_end", "target", "value"]
+    __slots__ = ["create_revision", "key", "mod_revision", "target", "value"]
     class Target(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     CREATE_REVISION: Compare.Target
     CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
-    LEASE: Compare.Target
-    LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     MOD_REVISION: Compare.Target
     MOD_REVISION_FIELD_NUMBER: _ClassVar[int]
-    RANGE_END_FIELD_NUMBER: _ClassVar[int]
     TARGET_FIELD_NUMBER: _ClassVar[int]
     VALUE: Compare.Target
     VALUE_FIELD_NUMBER: _ClassVar[int]
     VERSION: Compare.Target
     create_revision: int
     key: bytes
-    lease_id: int
     mod_revision: int
-    range_end: bytes
     target: Compare.Target
     value: bytes
-    def __init__(self, target: _Optional[_Union[Compare.Target, str]] = ..., key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ..., range_end: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, target: _Optional[_Union[Compare.Target, str]] = ..., key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ["key", "range_end"]
@@ -70,10 +65,11 @@ class HeaderResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ...) -> None: ...
 
 class KeyValue(_message.Message):
-    __slots__ = ["contender_status", "create_revision", "key", "lease_id", "mod_revision", "value", "version"]
+    __slots__ = ["contender_state", "contender_status", "create_revision", "key", "lease_id", "mod_revision", "value", "version"]
     class ContenderStatus(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     CONTENDER: KeyValue.ContenderStatus
+    CONTENDER_STATE_FIELD_NUMBER: _ClassVar[int]
     CONTENDER_STATUS_FIELD_NUMBER: _ClassVar[int]
     CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
     IMPLIED_BY_LEASE: KeyValue.ContenderStatus
@@ -83,6 +79,7 @@ class KeyValue(_message.Message):
     NOT_CONTENDER: KeyValue.ContenderStatus
     VALUE_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    contender_state: int
     contender_status: KeyValue.ContenderStatus
     create_revision: int
     key: bytes
@@ -90,7 +87,7 @@ class KeyValue(_message.Message):
     mod_revision: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ..., contender_status: _Optional[_Union[KeyValue.ContenderStatus, str]] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ..., contender_status: _Optional[_Union[KeyValue.ContenderStatus, str]] = ..., contender_state: _Optional[int] = ...) -> None: ...
 
 class LeaseRequest(_message.Message):
     __slots__ = ["lease_id"]
@@ -125,22 +122,36 @@ class LoginResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., token: _Optional[str] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["delete", "put", "range", "transaction"]
+    __slots__ = ["delete", "put", "range"]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
-    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     delete: DeleteRequest
     put: PutRequest
     range: RangeRequest
-    transaction: TxnRequest
-    def __init__(self, range: _Optional[_Union[RangeRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., transaction: _Optional[_Union[TxnRequest, _Mapping]] = ...) -> None: ...
+    def __init__(self, range: _Optional[_Union[RangeRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ...) -> None: ...
 
 class OperationResult(_message.Message):
     __slots__ = ["range"]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     range: RangeResponse
     def __init__(self, range: _Optional[_Union[RangeResponse, _Mapping]] = ...) -> None: ...
+
+class ProbeRequest(_message.Message):
+    __slots__ = ["cluster_id", "revision"]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: int
+    revision: int
+    def __init__(self, cluster_id: _Optional[int] = ..., revision: _Optional[int] = ...) -> None: ...
+
+class ProbeResponse(_message.Message):
+    __slots__ = ["ancestor_cluster_ids", "header"]
+    ANCESTOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
+    HEADER_FIELD_NUMBER: _ClassVar[int]
+    ancestor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
+    header: Header
+    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., ancestor_cluster_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PutRequest(_message.Message):
     __slots__ = ["key", "lease_id", "value"]
@@ -153,39 +164,18 @@ class PutRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ...) -> None: ...
 
 class RangeRequest(_message.Message):
-    __slots__ = ["count_only", "key", "limit", "max_create_revision", "range_end", "revision", "selection", "sort_order", "sort_target"]
-    class Selection(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-        __slots__ = []
-    class SortOrder(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-        __slots__ = []
-    class SortTarget(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-        __slots__ = []
-    ALL_KEYS: RangeRequest.Selection
-    ASCENDING: RangeRequest.SortOrder
-    CONTENDERS: RangeRequest.Selection
+    __slots__ = ["count_only", "key", "limit", "range_end", "revision"]
     COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
-    CREATE_REVISION: RangeRequest.SortTarget
-    DESCENDING: RangeRequest.SortOrder
-    KEY: RangeRequest.SortTarget
     KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
-    MAX_CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
-    SELECTION_FIELD_NUMBER: _ClassVar[int]
-    SORT_ORDER_FIELD_NUMBER: _ClassVar[int]
-    SORT_TARGET_FIELD_NUMBER: _ClassVar[int]
-    UNSORTED: RangeRequest.SortOrder
     count_only: bool
     key: bytes
     limit: int
-    max_create_revision: int
     range_end: bytes
     revision: int
-    selection: RangeRequest.Selection
-    sort_order: RangeRequest.SortOrder
-    sort_target: RangeRequest.SortTarget
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., sort_order: _Optional[_Union[RangeRequest.SortOrder, str]] = ..., sort_target: _Optional[_Union[RangeRequest.SortTarget, str]] = ..., count_only: bool = ..., max_create_revision: _Optional[int] = ..., selection: _Optional[_Union[RangeRequest.Selection, str]] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., count_only: bool = ...) -> None: ...
 
 class RangeResponse(_message.Message):
     __slots__ = ["has_more", "header", "key_values"]
@@ -197,15 +187,26 @@ class RangeResponse(_message.Message):
     key_values: _containers.RepeatedCompositeFieldContainer[KeyValue]
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., key_values: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
+class Status(_message.Message):
+    __slots__ = ["details"]
+    class Detail(_message.Message):
+        __slots__ = ["type_url", "value"]
+        TYPE_URL_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        type_url: str
+        value: bytes
+        def __init__(self, type_url: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+    DETAILS_FIELD_NUMBER: _ClassVar[int]
+    details: _containers.RepeatedCompositeFieldContainer[Status.Detail]
+    def __init__(self, details: _Optional[_Iterable[_Union[Status.Detail, _Mapping]]] = ...) -> None: ...
+
 class TxnRequest(_message.Message):
-    __slots__ = ["conditions", "else_operations", "operations"]
+    __slots__ = ["conditions", "operations"]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
-    ELSE_OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[Compare]
-    else_operations: _containers.RepeatedCompositeFieldContainer[Operation]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
-    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., else_operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
+    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
 
 class TxnResponse(_message.Message):
     __slots__ = ["header", "results", "succeeded"]
@@ -224,18 +225,16 @@ class WatchCancellation(_message.Message):
     def __init__(self, watch_id: _Optional[int] = ...) -> None: ...
 
 class WatchCreation(_message.Message):
-    __slots__ = ["key", "progress_notify", "range_end", "start_revision", "watch_id"]
+    __slots__ = ["key", "progress_notify", "range_end", "start_revision"]
     KEY_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_NOTIFY_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
     START_REVISION_FIELD_NUMBER: _ClassVar[int]
-    WATCH_ID_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     progress_notify: bool
     range_end: bytes
     start_revision: int
-    watch_id: int
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., progress_notify: bool = ..., watch_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., progress_notify: bool = ...) -> None: ...
 
 class WatchRequest(_message.Message):
     __slots__ = ["cancellation", "creation", "progress"]

@@ -1,18 +1,18 @@
-"""Chooses the link that carries the requests. client/failover.go has the same algorithm, and the reasons for the constants."""
+"""Chooses the link that carries the requests. client/failover.go has the same algorithm, and explains the constants."""
 
 from __future__ import annotations
 
+import asyncio
 import collections
-import functools
+import contextlib
 import math
-import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent import futures
 
-from ._context import Context, jitter, read_clock, start_thread
-from ._link import Cluster, Link
+from ._cluster import Cluster
+from ._context import Context, Flag, jitter, read_clock
+from ._link import Link
 from ._outcome import is_overload, may_be_executed
-from .errors import ClusterChangedError, RequestError
+from .errors import ClusterChangedError, RequestError, UnsupportedServerError
 
 _MIN_SEARCH_DELAY = 0.03
 _SPARE_INTERVAL = 0.5
@@ -26,32 +26,52 @@ _MAX_WARM_UP_DELAY = 10.0
 _ROTATION_INTERVAL = 20.0
 _MIN_SPARE_COUNT = 4
 
-_Probe = futures.Future[RequestError | None]
 
+class _Probe:
+    """A call of Link.probe_server in the background."""
 
-def _has_answer(probe: _Probe) -> bool:
-    """Return whether the server has answered. The clients of an overloaded one would only overload the next."""
-    return probe.done() and ((error := probe.result()) is None or is_overload(error))
+    def __init__(self, context: Context, link: Link, is_spare: bool = False) -> None:
+        self.link = link
+        self.ended = Flag()
+        self.error: RequestError | None = None
+        context.start_task(self._run_call(is_spare))
+
+    async def _run_call(self, is_spare: bool) -> None:
+        self.error = await self.link.probe_server(_PROBE_TIMEOUT)
+        self.ended.set()
+        if is_spare and not self.has_answer():
+            self.link.is_broken = True
+
+    def has_answer(self) -> bool:
+        """Return whether the server has answered. The clients of an overloaded one would only overload the next."""
+        return self.ended.is_set and (self.error is None or is_overload(self.error))
+
+    def has_failed(self) -> bool:
+        return self.ended.is_set and not self.has_answer()
 
 
 class Selector:
     """A late or failed request starts a search, which moves to a link that is clearly faster."""
 
-    def __init__(self, context: Context, addresses: list[str], open_link: Callable[[str], Link]) -> None:
+    def __init__(self, context: Context, addresses: list[str], open_link: Callable[[str, Cluster], Link]) -> None:
         self._context = context
-        self._open_link = open_link
+        self.open_link = open_link
         # A Unix socket has one server, but any other endpoint may be a load balancer.
-        copy_count = 1 if any(address.startswith("unix:") for address in addresses) else math.ceil(_MIN_SPARE_COUNT / len(addresses))
-        self._spare_addresses = jitter.sample(addresses, len(addresses)) * copy_count
+        has_socket = any(address.startswith("unix:") for address in addresses)
+        copy_count = 1 if has_socket else math.ceil(_MIN_SPARE_COUNT / len(addresses))
+        self.addresses = jitter.sample(addresses, len(addresses))
+        self._spare_addresses = self.addresses * copy_count
         self._spares: dict[int, Link] = {}
-        self._first_index, self._rotation_time = 0, read_clock() + _ROTATION_INTERVAL
-        self._raised_delay, self._raise_time = 0.0, 0.0
-        self._search_requested = threading.Event()
+        self._unsupported_addresses: set[str] = set()
+        self._first_index = 0
+        self._rotation_time = read_clock() + _ROTATION_INTERVAL
+        self._raised_delay = 0.0
+        self._raise_time = 0.0
+        self._search_requested = Flag()
         self.last_failure = "no endpoint has answered"
-        self.current = open_link(addresses[0])
-        self.current.cluster, self.current.is_broken = Cluster(context), True
-        context.add_callback(lambda _: self.request_search())
-        start_thread(self._run_searches)
+        self.current = open_link(addresses[0], Cluster(context))
+        self.current.is_broken = True
+        context.start_task(self._run_searches())
 
     def request_search(self) -> None:
         self._search_requested.set()
@@ -60,119 +80,164 @@ class Selector:
         """Return the time after which a request is late."""
         return min(self._get_search_delay(), _SPARE_INTERVAL)
 
-    def _get_search_delay(self) -> float:
-        return max(self._raised_delay * math.pow(0.5, (read_clock() - self._raise_time) / _SEARCH_DELAY_HALF_LIFE), _MIN_SEARCH_DELAY)
+    @contextlib.contextmanager
+    def search_while_late(self) -> Iterator[None]:
+        """Request a search each time that the block has lasted for another request delay."""
+        loop = asyncio.get_running_loop()
 
-    def _wait_for_probes(self, probes: Iterable[_Probe], min_delay: float) -> set[_Probe]:
+        timer: asyncio.TimerHandle
+
+        def report_lateness() -> None:
+            nonlocal timer
+            self.request_search()
+            timer = loop.call_later(self.get_request_delay(), report_lateness)
+
+        timer = loop.call_later(self.get_request_delay(), report_lateness)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def _get_search_delay(self) -> float:
+        decay = math.pow(0.5, (read_clock() - self._raise_time) / _SEARCH_DELAY_HALF_LIFE)
+        return max(self._raised_delay * decay, _MIN_SEARCH_DELAY)
+
+    async def _wait_for_probes(self, probes: Iterable[_Probe], min_delay: float) -> list[_Probe]:
         """Return the first probes to end, or none if all are late."""
         delay = max(self._get_search_delay(), min_delay)
-        if not (ended := futures.wait(probes, delay, futures.FIRST_COMPLETED).done):
-            self._raised_delay, self._raise_time = min(max(2 * delay, _SPARE_INTERVAL), _MAX_SEARCH_DELAY), read_clock()
-        return ended
+        if not await self._context.wait_for_flag(*(probe.ended for probe in probes), timeout=delay):
+            self._raised_delay = min(max(2 * delay, _SPARE_INTERVAL), _MAX_SEARCH_DELAY)
+            self._raise_time = read_clock()
+        return [probe for probe in probes if probe.ended.is_set]
 
-    def generate_delays(self) -> Iterator[float]:
-        """Yield the times for which a request waits, and request a search after each."""
-        while True:
-            yield self.get_request_delay()
-            self.request_search()
-
-    def _run_searches(self) -> None:
+    async def _run_searches(self) -> None:
         warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
         has_alternative = len(self._spare_addresses) > 1
-        while not self._context.get_cause():
+        while not self._context.has_ended():
             if read_clock() >= warm_up_time:
                 warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
                 if has_alternative and not self._has_warm_spare() and not self.current.is_broken:
                     self._probe_spare(self._first_index)
-            if self._search_requested.wait(warm_up_time - read_clock()) and not self._context.get_cause():
+            if await self._context.wait_for_flag(self._search_requested, timeout=warm_up_time - read_clock()):
                 self._search_requested.clear()
-                if (self.current.is_broken or has_alternative) and (best := self._find_better_link()):
+                if self.current.cluster.context.has_ended():
+                    self.current.is_broken = True
+                if (self.current.is_broken or has_alternative) and (best := await self._find_better_link()):
                     self._move_to_link(best)
-                self._context.sleep_unless_ended(_MIN_SEARCH_DELAY)
-        for link in [self.current, *self._spares.values()]:
-            link.close()
+                await self._context.sleep_unless_ended(_MIN_SEARCH_DELAY)
 
     def _has_warm_spare(self) -> bool:
         return self._first_index in self._spares and not self._spares[self._first_index].is_broken
 
-    def _find_better_link(self) -> Link | None:
-        """Return a link of another cluster only if the client's own has not answered, and the other has a majority of the spares."""
-        cluster, current_probe = self.current.cluster, self.current.start_probe(_PROBE_TIMEOUT)
-        self._wait_for_probes([current_probe], 0 if self._has_warm_spare() else _SPARE_INTERVAL)
-        if _has_answer(current_probe):
+    async def _find_better_link(self) -> Link | None:
+        """Return a link of a restored cluster only if the client's own is silent, and most spares have the same one."""
+        current_probe = _Probe(self._context, self.current)
+        await self._wait_for_probes([current_probe], 0 if self._has_warm_spare() else _SPARE_INTERVAL)
+        if current_probe.has_answer():
             return None
         pending: dict[_Probe, int] = {}
         spare_counts: collections.Counter[int] = collections.Counter()
-        best, remaining_count = None, len(self._spare_addresses)
-        while pending or remaining_count:
+        best = None
+        remaining_count = len(self._spare_addresses)
+        while (pending or remaining_count) and not self._context.has_ended():
             if remaining_count:
                 index = (self._first_index - remaining_count) % len(self._spare_addresses)
-                pending[self._probe_spare(index)], remaining_count = index, remaining_count - 1
-            ended = self._wait_for_probes(pending, _SPARE_INTERVAL)
-            has_current_failed = current_probe.done() and not _has_answer(current_probe)
-            if not ended and (not remaining_count or _has_answer(current_probe)):
+                pending[self._probe_spare(index)] = index
+                remaining_count -= 1
+            ended = await self._wait_for_probes(pending, _SPARE_INTERVAL)
+            if not ended and (not remaining_count or current_probe.has_answer()):
                 break
             for probe in ended:
-                link = self._spares[index := pending.pop(probe)]
-                if error := probe.result():
-                    self.last_failure = error.message
-                    if is_overload(error) and not has_current_failed:
+                index = pending.pop(probe)
+                if probe.error:
+                    self._record_failure(probe.link, probe.error)
+                    if is_overload(probe.error) and not current_probe.has_failed():
                         return None
-                elif cluster.accept_id(cluster_id := link.cluster_id or 0):
-                    # The next search starts with the spare that has answered, and so needs no handshake.
-                    self._first_index, should_move = index, has_current_failed or self._is_faster(link)
-                    if should_move or read_clock() > self._rotation_time:
-                        self._first_index = (index + 1) % len(self._spare_addresses)
-                        self._rotation_time = read_clock() + _ROTATION_INTERVAL
-                    return link if should_move else None
-                else:
-                    self.last_failure = cluster.describe_mismatch(link.address, cluster_id)
+                elif self._is_own_cluster(probe.link):
+                    should_move = current_probe.has_failed() or await self._is_faster(probe.link)
+                    self._choose_first_spare(index, should_move)
+                    return probe.link if should_move else None
+                elif cluster_id := self._get_descendant_id(probe.link):
                     spare_counts[cluster_id] += 1
-                    best = link if spare_counts[cluster_id] > len(self._spare_addresses) // 2 else best
-        return None if _has_answer(current_probe) else best
+                    if spare_counts[cluster_id] > len(self._spare_addresses) // 2:
+                        best = probe.link
+        return None if current_probe.has_answer() else best
+
+    def _choose_first_spare(self, answered_index: int, should_move: bool) -> None:
+        """Let the next search start with the spare that has answered, which needs no handshake."""
+        self._first_index = answered_index
+        if should_move or read_clock() > self._rotation_time:
+            self._first_index = (answered_index + 1) % len(self._spare_addresses)
+            self._rotation_time = read_clock() + _ROTATION_INTERVAL
+
+    def _record_failure(self, link: Link, error: RequestError) -> None:
+        self.last_failure = error.message
+        if error.code == "UNIMPLEMENTED" and not self.current.cluster.id:
+            self._unsupported_addresses.add(link.address)
+            if self._unsupported_addresses == set(self.addresses):
+                self._context.cancel(UnsupportedServerError(error.message))
+
+    def _is_own_cluster(self, link: Link) -> bool:
+        """Return False for a cluster that was once rolled back, even if its revision has since passed the client's."""
+        cluster = self.current.cluster
+        return (
+            bool(link.identity and cluster.accept_id(link.identity.header.cluster_id))
+            and not cluster.context.has_ended()
+        )
+
+    def _get_descendant_id(self, link: Link) -> int:
+        """Return the ID of the link's cluster if that was restored from the client's, and otherwise 0."""
+        assert link.identity
+        own_id = self.current.cluster.id
+        other_id = link.identity.header.cluster_id
+        if own_id in link.identity.ancestor_cluster_ids:
+            self.last_failure = self.current.cluster.describe_mismatch(link.address, other_id)
+            return other_id
+        self.last_failure = (
+            f"{link.address} belongs to cluster {other_id:x}, which was not restored from this client's cluster "
+            f"{own_id:x}; create a new client to use it"
+        )
+        return 0
 
     def _probe_spare(self, index: int) -> _Probe:
         link = self._spares.get(index)
         if link and link.is_broken:
-            start_thread(link.close)
+            link.close()
         if not link or link.is_broken:
-            link = self._spares[index] = self._open_link(self._spare_addresses[index])
-        probe = link.start_probe(_PROBE_TIMEOUT)
-        probe.add_done_callback(functools.partial(self._discard_failed_spare, link))
-        return probe
+            link = self.open_link(self._spare_addresses[index], self.current.cluster)
+            self._spares[index] = link
+        return _Probe(self._context, link, is_spare=True)
 
-    def _discard_failed_spare(self, link: Link, probe: _Probe) -> None:
-        if not _has_answer(probe) and link is not self.current:
-            link.is_broken = True
-
-    def _is_faster(self, candidate: Link) -> bool:
+    async def _is_faster(self, candidate: Link) -> bool:
         for _ in range(_WINNING_ROUND_COUNT):
             start_time = read_clock()
-            current_probe, probe = self.current.start_probe(_PROBE_TIMEOUT), candidate.start_probe(_PROBE_TIMEOUT)
-            if probe.result():
+            current_probe = _Probe(self._context, self.current)
+            if await candidate.probe_server(_PROBE_TIMEOUT):
                 return False
-            futures.wait([current_probe], read_clock() - start_time + _LATENCY_MARGIN)
-            if _has_answer(current_probe):
+            await self._context.wait_for_flag(current_probe.ended, timeout=read_clock() - start_time + _LATENCY_MARGIN)
+            if current_probe.has_answer():
                 return False
         return True
 
     def _move_to_link(self, link: Link) -> None:
+        assert link.identity
         self._spares = {index: spare for index, spare in self._spares.items() if spare is not link}
-        previous, link.cluster = self.current, self.current.cluster
-        if not link.cluster.accept_id(link.cluster_id or 0):
+        previous = self.current
+        link.cluster = previous.cluster
+        if not link.cluster.accept_id(link.identity.header.cluster_id):
             # The locks of the former cluster end before any request can reach the new one.
-            link.cluster.context.cancel(ClusterChangedError("the endpoints now belong to another cluster"))
-            link.cluster = Cluster(self._context)
-            link.cluster.accept_id(link.cluster_id or 0)
-        self.current, self.last_failure = link, "no endpoint has answered"
+            link.cluster.context.cancel(ClusterChangedError("the endpoints now belong to a restored cluster"))
+            link.cluster = Cluster(self._context, link.identity.header.cluster_id)
+        self.current = link
+        self.last_failure = "no endpoint has answered"
         previous.use_context.cancel(RequestError("UNAVAILABLE", "the client has left the endpoint"))
-        start_thread(lambda: self._drain_link(previous))
+        self._context.start_task(self._drain_link(previous))
 
-    def _drain_link(self, link: Link) -> None:
-        """Let the requests finish unless the server is silent, because a write that is canceled has an unknown outcome."""
-        while link.calls:
-            error = link.start_probe(max(_SILENCE_TIMEOUT, self._get_search_delay())).result()
+    async def _drain_link(self, link: Link) -> None:
+        """Let the requests finish unless the server is silent, because a canceled write has an unknown outcome."""
+        while link.call_count:
+            error = await link.probe_server(max(_SILENCE_TIMEOUT, self._get_search_delay()))
             is_silent = error and may_be_executed(error) and not link.restarted_calls
-            if is_silent or not self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
+            if is_silent or not await self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
                 break
         link.close()

@@ -2,27 +2,28 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
-import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future
-from typing import TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from typing import Protocol, TypeVar
 
 import grpc
+import grpc.aio
 from google.protobuf.message import Message
 
+from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
-from ._context import Context, limit_timeout
-from ._outcome import AUTH_CODES, build_refusal, is_definite, is_other_cluster, is_transient
+from ._cluster import Cluster
+from ._context import Context, Flag
+from ._outcome import build_refusal, decode_error, get_failure, is_definite, is_other_cluster
 from ._resolver import Resolver
-from .errors import RequestError
+from .errors import HistoryRolledBackError, QuorateError, RequestError
 
+COORDINATION_SERVICE = "/quorate.v1.Coordination/"
+LEASE_SERVICE = "/etcdserverpb.Lease/"
 RANGE_METHOD = "/etcdserverpb.KV/Range"
-# It exists in replicas and proxies of every release, and needs no user.
-_QUORATE_PROBE_METHOD = "/quorate.v1.Proxy/Probe"
-
-Response = TypeVar("Response", pb.HeaderResponse, pb.RangeResponse, pb.TxnResponse, pb.LeaseResponse, pb.LoginResponse, pb.WatchResponse)
-Metadata = Sequence[tuple[str, str]]
+_PROBE_METHOD = "/quorate.v1.Proxy/Probe"
+_WATCH_METHOD = "/etcdserverpb.Watch/Watch"
 
 _CHANNEL_OPTIONS = (
     # Otherwise the channels to one address share a connection.
@@ -35,220 +36,225 @@ _CHANNEL_OPTIONS = (
 )
 # grpcio's message for a call that it did not send.
 _UNCONNECTED_PREFIX = "failed to connect to all addresses"
-# grpcio's connectivity thread notices an unsubscription within 0.2 s, and raises if the channel closes before.
-_UNSUBSCRIBE_SECONDS = 0.3
 
 
-def _serialize_message(message: Message) -> bytes:
-    return message.SerializeToString()
+class _HasHeader(Protocol):
+    @property
+    def header(self) -> pb.Header | coordination.ResponseHeader: ...
+
+    def MergeFromString(self, serialized: bytes, /) -> int: ...  # noqa: N802
 
 
-def _cancel_pending_operations(call: grpc.Future) -> None:
-    """Complete the operations of a stream that has its final status.
-
-    If a transparent retry after GOAWAY cannot connect, grpcio reports the status but can leave the read pending for ever.
-    call.cancel() does nothing after the status, and closing the channel would cancel the writes that the server is finishing.
-    """
-    if call.code() is not grpc.StatusCode.OK:
-        # The attribute is private, so a later grpcio may lack it.
-        with contextlib.suppress(AttributeError):
-            call._call.cancel(grpc.StatusCode.CANCELLED.value[0], "the stream has ended")
-
-
-class Cluster:
-    """What is valid in one cluster only."""
-
-    def __init__(self, client_context: Context) -> None:
-        self.context = Context(client_context)
-        #: It is 0 until a response has carried it.
-        self.id = 0
-        #: It is None before a login, and empty while auth is disabled.
-        self.token: str | None = None
-        #: It is None until Link.detect_quorate has succeeded.
-        self.is_quorate: bool | None = None
-
-    def accept_id(self, cluster_id: int) -> bool:
-        self.id = self.id or cluster_id
-        return cluster_id in (0, self.id)
-
-    def build_metadata(self) -> list[tuple[str, str]]:
-        """Return what makes a server of another cluster refuse a call. grpcio can reconnect before a link notices that."""
-        return [("quorate-cluster-id", f"{self.id:x}")] if self.id else []
-
-    def describe_mismatch(self, address: str, cluster_id: int) -> str:
-        return f"{address} belongs to cluster {cluster_id:x}, expected cluster {self.id:x}"
+Response = TypeVar("Response", bound=_HasHeader)
+Metadata = Sequence[tuple[str, str]]
 
 
 class Link:
-    """A link is not used after its connection has ended, because the next server at the address may belong to another cluster."""
+    """A link is not used after its connection has ended: the next server at the address may have another history."""
 
-    def __init__(self, address: str, resolver: Resolver, credentials: grpc.ChannelCredentials | None, client_context: Context) -> None:
+    def __init__(
+        self,
+        address: str,
+        resolver: Resolver,
+        credentials: grpc.ChannelCredentials | None,
+        cluster: Cluster,
+        parent: Context,
+    ) -> None:
         self.address = address
-        #: What the server reported in its first answer.
-        self.cluster_id: int | None = None
-        #: The selector replaces it when the link becomes the current one.
-        self.cluster = Cluster(Context())
+        #: The cluster whose responses the link accepts. The selector replaces it if it follows a restored cluster.
+        self.cluster = cluster
+        #: The server's answer to verify_server.
+        self.identity: pb.ProbeResponse | None = None
         #: It ends when the client leaves the link.
-        self.use_context = Context(client_context)
+        self.use_context = Context(parent)
         self.is_broken = False
-        self.calls: set[grpc.Future] = set()
-        #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network, probes wait
-        #: behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
+        self.call_count = 0
+        #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network,
+        #: probes wait behind such a call's own response, so it would restart for ever. Only gRPC's pings end it.
         self.restarted_calls: set[object] = set()
-        self._was_ready = False
+        self._open_context = Context(parent)
         is_unix = address.startswith("unix:")
         target = address if is_unix else "dns:///" + resolver.choose_address(address)
         options = (*_CHANNEL_OPTIONS, ("grpc.default_authority", "localhost" if is_unix else address))
-        self._channel = grpc.secure_channel(target, credentials, options) if credentials else grpc.insecure_channel(target, options)
-        self._channel.subscribe(self._record_state)
-
-    def _record_state(self, state: grpc.ChannelConnectivity) -> None:
-        if state is grpc.ChannelConnectivity.READY:
-            self._was_ready = True
-        elif self._was_ready:
-            self.is_broken = True
+        if credentials:
+            self._channel = grpc.aio.secure_channel(target, credentials, options)
+        else:
+            self._channel = grpc.aio.insecure_channel(target, options)
+        self._stubs: dict[str, grpc.aio.UnaryUnaryMultiCallable] = {}
+        parent.start_task(self._close_channel_at_end())
 
     def close(self) -> None:
+        """Cancel all calls, and close the connection."""
+        cause = RequestError("UNAVAILABLE", "the connection was closed")
         self.is_broken = True
-        self.use_context.cancel(RequestError("UNAVAILABLE", "the connection was closed"))
-        self._channel.unsubscribe(self._record_state)
-        for call in self.calls.copy():
-            call.cancel()
-        time.sleep(_UNSUBSCRIBE_SECONDS)
-        self._channel.close()
+        self.use_context.cancel(cause)
+        self._open_context.cancel(cause)
 
-    def call_method(
-        self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata, delays: Iterator[float]
-    ) -> Response:
-        """Make one unary call. Take a further element of delays each time that one has passed without the response."""
-        with self.start_call(context, method, request, response_type, metadata) as wait_for_response:
-            return wait_for_response(delays)
+    async def _close_channel_at_end(self) -> None:
+        await self._open_context.sleep_unless_ended()
+        await self._channel.close()
 
-    @contextlib.contextmanager
-    def start_call(
-        self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata
-    ) -> Iterator[Callable[[Iterator[float]], Response]]:
-        """Start a call with one request and one response, which needs no thread. Yield the function that waits as call_method does."""
+    async def _detect_disconnection(self) -> None:
+        if not self._open_context.has_ended():
+            await self._channel.wait_for_state_change(grpc.ChannelConnectivity.READY)
+        self.is_broken = True
 
-        def wait_for_response(call: grpc.Future, delays: Iterator[float]) -> Response:
-            while True:
-                try:
-                    response: Response = call.result(next(delays))
-                except grpc.FutureTimeoutError:
-                    continue
-                except (grpc.RpcError, grpc.FutureCancelledError):
-                    raise self._convert_error(call) from None
-                self._check_cluster_id(response.header)
-                return response
-
-        stub = self._channel.unary_unary
-        with self._track_call(
-            context, lambda: stub(method, _serialize_message, response_type.FromString).future(request, context.get_timeout(), metadata)
-        ) as call:
-            yield lambda delays: wait_for_response(call, delays)
-
-    def start_lease_call(
-        self, method: str, lease_id: int, metadata: Metadata, timeout: float, handle_response: Callable[[pb.LeaseResponse | None], None]
-    ) -> None:
-        """Start a unary call. handle_response gets None after an error, and must not block grpcio's thread."""
-
-        def complete_call(call: grpc.Future) -> None:
-            is_answered = call.code() is grpc.StatusCode.OK and self.cluster.accept_id(call.result().header.cluster_id)
-            handle_response(call.result() if is_answered else None)
-
+    async def verify_server(self, context: Context) -> pb.ProbeResponse:
+        """Present the cluster's highest revision, and return the server's identity."""
+        cluster = self.cluster
         try:
-            stub = self._channel.unary_unary(method, _serialize_message, pb.LeaseResponse.FromString)
-            stub.future(pb.LeaseRequest(lease_id=lease_id), limit_timeout(timeout), metadata).add_done_callback(complete_call)
-        except ValueError:
-            if not self.is_broken:
-                raise
-            handle_response(None)
+            identity = await self._call_unchecked(context, _PROBE_METHOD, cluster.build_probe(), pb.ProbeResponse, ())
+        except RequestError as error:
+            if get_failure(error).reason == coordination.Failure.REASON_HISTORY_ROLLED_BACK:
+                cluster.context.cancel(HistoryRolledBackError(error.message))
+            raise
+        if self.identity is None:
+            self.identity = identity
+            self._open_context.start_task(self._detect_disconnection())
+        return identity
 
-    def open_stream(
-        self, context: Context, method: str, requests: Iterator[Message], response_type: type[Response], metadata: Metadata
-    ) -> Iterator[Response]:
-        def start_call() -> grpc.Future:
-            stub = self._channel.stream_stream(method, _serialize_message, response_type.FromString)
-            return stub(requests, context.get_timeout(), metadata)
-
-        with self._track_call(context, start_call) as call:
-            call.add_done_callback(_cancel_pending_operations)
-            for response in call:
-                self._check_cluster_id(response.header)
-                yield response
-
-    def detect_quorate(self, context: Context, delays: Iterable[float] = ()) -> bool:
-        """Tell Quorate from etcd, by one call for each cluster. Consume delays as call_method does."""
-        if self.cluster.is_quorate is None:
-            try:
-                with self._track_call(context, lambda: self._channel.unary_unary(_QUORATE_PROBE_METHOD).future(b"")) as call:
-                    for delay in delays:
-                        with contextlib.suppress(grpc.FutureTimeoutError):
-                            call.result(delay)
-                            break
-                    call.result()
-                self.cluster.is_quorate = True
-            except RequestError as error:
-                if is_transient(error):
-                    raise
-                self.cluster.is_quorate = False
-        return self.cluster.is_quorate
-
-    def start_probe(self, timeout: float) -> Future[RequestError | None]:
-        """Start a call that needs a read barrier and no token. Its result is None if the server answers.
-
-        The first is AuthStatus, which gives the cluster ID but costs a proxy and etcd more than a read.
-        """
-        result: Future[RequestError | None] = Future()
-
-        def complete_probe(call: grpc.Future) -> None:
-            error = None if call.code() is grpc.StatusCode.OK else self._convert_error(call)
-            if error and not is_definite(error):
-                result.set_result(error)
-                return
-            if self.cluster_id is None or not error:
-                self.cluster_id = 0 if error else call.result().header.cluster_id
-            result.set_result(None)
-
+    async def probe_server(self, timeout: float) -> RequestError | None:
+        """Make a call that needs a read barrier and no token. Return None if a supported server answers."""
         if self.is_broken:
-            result.set_result(build_refusal("the connection has ended"))
-            return result
-        method, request = (
-            ("/etcdserverpb.Auth/AuthStatus", pb.Empty()) if self.cluster_id is None else (RANGE_METHOD, pb.RangeRequest(key=b"\0"))
-        )
-        stub = self._channel.unary_unary(method, _serialize_message, pb.HeaderResponse.FromString)
-        stub.future(request, timeout).add_done_callback(complete_probe)
-        return result
+            return build_refusal("the connection has ended")
+        with Context(self._open_context, timeout=timeout) as context:
+            try:
+                if self.identity is None:
+                    await self._call_for_any_answer(context, COORDINATION_SERVICE + "ListContenders", pb.Empty())
+                    await self.verify_server(context)
+                else:
+                    await self._call_for_any_answer(context, RANGE_METHOD, pb.RangeRequest(key=b"\0"))
+            except RequestError as error:
+                return error
+        return None
+
+    async def _call_for_any_answer(self, context: Context, method: str, request: Message) -> None:
+        try:
+            await self._call_unchecked(context, method, request, pb.HeaderResponse, ())
+        except RequestError as error:
+            if not is_definite(error) or error.code == "UNIMPLEMENTED":
+                raise
+
+    async def call_method(
+        self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata
+    ) -> Response:
+        response = await self._call_unchecked(context, method, request, response_type, metadata)
+        self._check_cluster(response.header.cluster_id, response.header.revision)
+        return response
+
+    async def _call_unchecked(
+        self, context: Context, method: str, request: Message, response_type: type[Response], metadata: Metadata
+    ) -> Response:
+        self._raise_if_closed()
+        if method not in self._stubs:
+            self._stubs[method] = self._channel.unary_unary(method)
+        call = self._stubs[method](request.SerializeToString(), timeout=context.get_timeout(), metadata=tuple(metadata))
+        with self._track_call(context, call):
+            response = response_type()
+            response.MergeFromString(await call)
+            return response
+
+    async def run_watch_stream(
+        self,
+        context: Context,
+        generate_requests: Callable[[Context], AsyncIterator[pb.WatchRequest]],
+        handle_response: Callable[[pb.WatchResponse], None],
+        metadata: Metadata,
+    ) -> None:
+        """Run until context ends, or until the stream or handle_response fails, and raise the error.
+
+        generate_requests gets a context that ends with the stream, and must return then.
+        """
+        self._raise_if_closed()
+        # As from etcd's Go client, the version tells a proxy that is being replaced that the watches will resume.
+        metadata = (*metadata, ("client-api-version", "3.7"), ("hasleader", "true"))
+        call = self._channel.stream_stream(_WATCH_METHOD)(timeout=context.get_timeout(), metadata=metadata)
+        handler_errors: list[QuorateError] = []
+        has_status = Flag()
+
+        async def send_requests(stream_context: Context) -> None:
+            async for request in generate_requests(stream_context):
+                await _finish_operation(call.write(request.SerializeToString()))
+
+        async def receive_responses(stream_context: Context) -> None:
+            while isinstance(encoded := await _finish_operation(call.read()), bytes) and not stream_context.has_ended():
+                try:
+                    response = pb.WatchResponse.FromString(encoded)
+                    # The header of a watch can repeat its start revision, which need not exist.
+                    revision = response.events[-1].key_value.mod_revision if response.events else 0
+                    self._check_cluster(response.header.cluster_id, revision)
+                    handle_response(response)
+                except QuorateError as error:
+                    handler_errors.append(error)
+                    stream_context.cancel(error)
+
+        with Context(context, self._open_context) as stream_context, self._track_call(stream_context, call):
+            # If a transparent retry after GOAWAY cannot connect, grpcio reports the status but can leave a read
+            # pending until the channel closes. So the status ends the stream, and not the result of a read.
+            call.add_done_callback(lambda _: has_status.set())
+            context.start_task(send_requests(stream_context))
+            context.start_task(receive_responses(stream_context))
+            await stream_context.wait_for_flag(has_status)
+            if handler_errors:
+                raise handler_errors[0]
+            if stream_context.has_ended():
+                raise RequestError("CANCELLED", "the client has canceled the watch stream")
+            code = await call.code()
+            # grpcio replaces the status by INTERNAL if a write fails first.
+            if code in (grpc.StatusCode.OK, grpc.StatusCode.INTERNAL):
+                raise RequestError("UNAVAILABLE", f"the watch stream has ended with {code.name}")
+            raise self._convert_status(code, await call.details(), await call.trailing_metadata())
+
+    def _raise_if_closed(self) -> None:
+        if self._open_context.has_ended():
+            raise build_refusal("the connection was closed")
 
     @contextlib.contextmanager
-    def _track_call(self, context: Context, start_call: Callable[[], grpc.Future]) -> Iterator[grpc.Future]:
-        try:
-            call = start_call()
-        except ValueError:
-            if not self.is_broken:
-                raise
-            raise build_refusal("the connection was closed") from None
-        self.calls.add(call)
-        try:
-            with Context(context) as call_context:
-                call_context.add_callback(lambda _: call.cancel())
-                yield call
-        except (grpc.RpcError, grpc.FutureCancelledError):
-            raise self._convert_error(call) from None
-        finally:
-            self.calls.discard(call)
+    def _track_call(self, context: Context, call: grpc.aio.Call) -> Iterator[None]:
+        """Cancel call with context or the link, and raise its failure as a RequestError."""
 
-    def _convert_error(self, call: grpc.Call) -> RequestError:
-        code, message = call.code().name, call.details() or ""
-        error = RequestError(AUTH_CODES.get(message, code) if code == "UNKNOWN" else code, message)
+        def cancel_call(_: QuorateError) -> None:
+            call.cancel()
+
+        self.call_count += 1
+        context.add_callback(cancel_call)
+        self._open_context.add_callback(cancel_call)
+        try:
+            yield
+        except grpc.aio.AioRpcError as error:
+            raise self._convert_status(error.code(), error.details(), error.trailing_metadata()) from None
+        except asyncio.CancelledError:
+            raise RequestError("CANCELLED", "the client has canceled the call") from None
+        finally:
+            self.call_count -= 1
+            context.remove_callback(cancel_call)
+            self._open_context.remove_callback(cancel_call)
+            call.cancel()
+
+    def _convert_status(
+        self, code: grpc.StatusCode, message: str | None, trailers: grpc.aio.Metadata | None
+    ) -> RequestError:
+        encoded_status = next((value for key, value in trailers or () if key == "grpc-status-details-bin"), b"")
+        error = decode_error(code.name, message or "", encoded_status)
         if error.code == "UNAVAILABLE" and error.message.startswith(_UNCONNECTED_PREFIX):
             self.is_broken = True
             return build_refusal(error.message)
+        if error.code == "UNIMPLEMENTED":
+            self.is_broken = True
+            advice = "for etcd, its grpc-proxy or Quorate 0.4, use the package of Quorate 0.4"
+            return RequestError(error.code, f"quorate: {self.address} is not Quorate 0.5 or later; {advice}")
         if is_other_cluster(error):
             self.is_broken = True
         return error
 
-    def _check_cluster_id(self, header: pb.Header) -> None:
-        if not self.cluster.accept_id(header.cluster_id):
+    def _check_cluster(self, cluster_id: int, revision: int) -> None:
+        if not self.cluster.accept_header(cluster_id, revision):
             self.is_broken = True
-            raise RequestError("UNAVAILABLE", self.cluster.describe_mismatch(self.address, header.cluster_id))
+            raise RequestError("UNAVAILABLE", self.cluster.describe_mismatch(self.address, cluster_id))
+
+
+async def _finish_operation(operation: Awaitable[object]) -> object:
+    """Return the result of a read or a write, or None if its stream has ended. The stream's status has the cause."""
+    with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.CancelledError, asyncio.InvalidStateError):
+        return await operation
+    return None

@@ -1,10 +1,12 @@
 """What an error proves about the execution of a request. docs/other-languages.md states the rules."""
 
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
 from .errors import RequestError
 
 _NOT_PROPOSED_TEXT = "there is no connection available"
 _UNKNOWN_CODES = {"UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "DATA_LOSS"}
-# These errors of an executed request have other codes, in earlier releases of the server or in gRPC itself.
+# These errors of an executed request have other codes.
 _UNKNOWN_PREFIXES = (
     "quorate: the request was applied",
     "quorate: the request was executed",
@@ -14,15 +16,34 @@ _UNKNOWN_PREFIXES = (
 _SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
 
 PERMISSION_DENIED_MESSAGE = "etcdserver: permission denied"
-#: The codes of auth errors by message. etcd's grpc-proxy replaces them by UNKNOWN.
-AUTH_CODES = {
-    PERMISSION_DENIED_MESSAGE: "PERMISSION_DENIED",
-    "etcdserver: invalid auth token": "UNAUTHENTICATED",
-    "etcdserver: user name is empty": "INVALID_ARGUMENT",
-    "etcdserver: revision of auth store is old": "INVALID_ARGUMENT",
-}
 #: The messages of refusals that a new token may cure.
-TOKEN_MESSAGES = AUTH_CODES.keys() - {PERMISSION_DENIED_MESSAGE}
+TOKEN_MESSAGES = {
+    "etcdserver: invalid auth token",
+    "etcdserver: user name is empty",
+    "etcdserver: revision of auth store is old",
+}
+
+
+class FailureError(RequestError):
+    """A status with a Failure in its details. Its call has changed nothing."""
+
+    failure: coordination.Failure
+
+
+def decode_error(code: str, message: str, encoded_status: bytes) -> RequestError:
+    for detail in pb.Status.FromString(encoded_status).details:
+        if detail.type_url.endswith("/" + coordination.Failure.DESCRIPTOR.full_name):
+            failure = coordination.Failure.FromString(detail.value)
+            is_known = failure.reason in coordination.Failure.Reason.values()
+            error = FailureError(code, message, coordination.Failure.Reason.Name(failure.reason) if is_known else "")
+            error.failure = failure
+            return error
+    return RequestError(code, message)
+
+
+def get_failure(error: BaseException) -> coordination.Failure:
+    """Return the details of error. Without any, the reason is REASON_UNSPECIFIED."""
+    return error.failure if isinstance(error, FailureError) else coordination.Failure()
 
 
 def build_refusal(reason: str) -> RequestError:
@@ -31,14 +52,19 @@ def build_refusal(reason: str) -> RequestError:
 
 
 def may_be_executed(error: RequestError) -> bool:
+    if isinstance(error, FailureError):
+        return False
     if error.code == "UNAVAILABLE" and error.message.startswith(_NOT_PROPOSED_TEXT):
         return False
+    if error.code in _UNKNOWN_CODES or error.message.startswith(_UNKNOWN_PREFIXES):
+        return True
     # grpcio derives some codes from the reset of a stream, so a code proves something only with a server's message.
-    return error.code in _UNKNOWN_CODES or error.message.startswith(_UNKNOWN_PREFIXES) or not error.message.startswith(_SERVER_PREFIXES)
+    return not error.message.startswith(_SERVER_PREFIXES)
 
 
 def is_other_cluster(error: RequestError) -> bool:
-    return error.code == "UNAVAILABLE" and error.message.startswith(f"{_NOT_PROPOSED_TEXT}: the endpoint belongs to cluster ")
+    prefix = f"{_NOT_PROPOSED_TEXT}: the endpoint belongs to cluster "
+    return error.code == "UNAVAILABLE" and error.message.startswith(prefix)
 
 
 def is_overload(error: RequestError) -> bool:
@@ -51,7 +77,7 @@ def is_watch_limit(error: RequestError) -> bool:
 
 
 def is_transient(error: RequestError) -> bool:
-    """Return whether a further attempt may succeed. That does not make one safe. INTERNAL is the code of a stream that was cut."""
+    """Return whether a further attempt may succeed, even if it is unsafe. A truncated stream gives INTERNAL."""
     return error.code in ("UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "INTERNAL") or is_overload(error)
 
 

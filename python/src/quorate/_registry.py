@@ -1,97 +1,150 @@
-"""Grants and revokes the leases of one client."""
+"""Grants the leases of one client, and assigns its locks to them."""
 
 from __future__ import annotations
 
-import contextlib
-import threading
-from collections.abc import Callable
+import dataclasses
+from typing import TypeVar
 
+from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
-from ._connection import MAX_RETRY_DELAY, Connection
-from ._context import Context, read_clock, start_thread
+from ._cluster import Cluster
+from ._connection import Connection
+from ._contender import Contender
+from ._context import Context, Flag, read_clock
 from ._key_watcher import KeyWatcher
-from ._link import Cluster, Link, Metadata
-from ._renewer import LEASE_SERVICE, Lease, Renewer
-from .errors import ClosedError, QuorateError
+from ._lease import Lease
+from ._link import LEASE_SERVICE, Link, Metadata
+from ._lock_lease import LockLease
+from ._outcome import get_failure
+from ._ownership import Ownership
+from ._renewer import Renewer
+from .errors import ClosedError, ClusterChangedError, LeaseEndedError, LeaseUnconfirmedError, QuorateError
 
-# It bounds the wait for a revocation, which continues until the Client is closed.
-_RELEASE_TIMEOUT = 5.0
+# How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
+_MAX_WITHDRAWAL_WAIT = 1.0
+
+_Lease = TypeVar("_Lease", bound=Lease)
 
 
-class Grant:
-    """A lease from its grant to its revocation."""
+@dataclasses.dataclass(frozen=True)
+class _ClusterServices:
+    connection: Connection
+    renewer: Renewer
+    key_watcher: KeyWatcher
 
-    def __init__(self, lease: Lease, connection: Connection, cluster: Cluster, key_watcher: KeyWatcher) -> None:
-        self.lease, self.connection, self.cluster, self.key_watcher = lease, connection, cluster, key_watcher
-        # It ends when no work depends on the lease any more. The end of the lease's context only tells the work to stop.
-        self._release_context = Context(cluster.context)
-        self._revoked = threading.Event()
-        #: It deletes what the revocation has left, and may raise a QuorateError.
-        self.delete_remaining_keys: Callable[[], None] = lambda: None
 
-    def release_lease(self, cause: QuorateError) -> None:
-        """End the lease's context, and start the revocation at once."""
-        self.lease.context.cancel(cause)
-        self._release_context.cancel(cause)
-
-    def wait_for_revocation(self, start_time: float, timeout: float = _RELEASE_TIMEOUT) -> None:
-        """Wait until timeout has passed since start_time, or less long if the lease can expire before."""
-        now = read_clock()
-        self._revoked.wait(min(start_time + timeout - now, max(self.lease.get_time_until(1), start_time + MAX_RETRY_DELAY - now)))
-
-    def revoke_lease(self, unregister: Callable[[Grant], None]) -> None:
-        """Revoke the lease, whose context has ended, once its work must have stopped."""
-        with self._release_context:
-            self._release_context.sleep_unless_ended(self.lease.get_time_until(1))
-        # After an error, the lease has ended or expires by itself.
-        with contextlib.suppress(QuorateError):
-            request = pb.LeaseRequest(lease_id=self.lease.id)
-            self.connection.send_request(self.cluster.context, LEASE_SERVICE + "LeaseRevoke", request, pb.HeaderResponse)
-        with contextlib.suppress(QuorateError):
-            self.delete_remaining_keys()
-        unregister(self)
-        self._revoked.set()
+def _should_queue_again(contender: Contender, error: BaseException) -> bool:
+    """Return whether error concerns only this attempt, so that the caller would have to repeat the call."""
+    if isinstance(error, LeaseUnconfirmedError | ClusterChangedError):
+        return True
+    if contender.token:
+        return contender.state == coordination.CONTENDER_STATE_BROKEN
+    return isinstance(error, LeaseEndedError) or get_failure(error).reason == coordination.Failure.REASON_KEY_EXISTS
 
 
 class Registry:
-    def __init__(self, connection: Connection, ttl: int, request_timeout: float) -> None:
-        self._connection, self._ttl, self.request_timeout = connection, ttl, request_timeout
-        self._mutex = threading.Lock()
-        self._grants: set[Grant] = set()
-        self._is_closed = False
-        self._services: dict[Cluster, tuple[Renewer, KeyWatcher]] = {}
+    def __init__(self, connection: Connection, client_context: Context, ttl: int) -> None:
+        self._connection = connection
+        self._ttl = ttl
+        # It ends at the start of close, while the client's context still carries the releases.
+        self._open_context = Context(client_context)
+        self._services: dict[Context, _ClusterServices] = {}
+        # All that are not released yet.
+        self._ownerships: set[Ownership] = set()
+        self._shared_leases: dict[LockLease, None] = {}
+        self._pending_grant: Flag | None = None
 
-    def grant_lease(self, context: Context) -> Grant:
-        def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
-            send_time, request, delays = read_clock(), pb.GrantRequest(ttl=self._ttl), self._connection.selector.generate_delays()
-            response = link.call_method(context, LEASE_SERVICE + "LeaseGrant", request, pb.LeaseResponse, metadata, delays)
+    async def grant_lease(
+        self, context: Context, lease_type: type[_Lease], connection: Connection | None = None
+    ) -> _Lease:
+        async def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
+            send_time = read_clock()
+            request = pb.GrantRequest(ttl=self._ttl)
+            with self._connection.selector.search_while_late():
+                response = await link.call_method(
+                    context, LEASE_SERVICE + "LeaseGrant", request, pb.LeaseResponse, metadata
+                )
             return response, send_time, link.cluster
 
         # The lease of an unanswered attempt has no keys, and expires. So does one that arrives after close.
-        response, send_time, cluster = self._connection.retry_attempts(context, send_grant)
-        connection = self._connection.bind_cluster(cluster)
-        with self._mutex:
-            if self._is_closed:
-                raise ClosedError("the client is closed")
-            if cluster not in self._services:
-                self._services[cluster] = Renewer(connection, cluster.context), KeyWatcher(connection, cluster.context)
-            renewer, key_watcher = self._services[cluster]
-            grant = Grant(Lease(response, send_time, cluster.context), connection, cluster, key_watcher)
-            self._grants.add(grant)
-        grant.lease.context.add_callback(lambda _: start_thread(lambda: grant.revoke_lease(self._remove_grant)))
-        renewer.add_lease(grant.lease)
-        return grant
+        response, send_time, cluster = await (connection or self._connection).retry_attempts(context, send_grant)
+        self._open_context.raise_if_ended()
+        services = self._get_services(cluster)
+        lease = lease_type(services.connection, cluster.context, response, send_time)
+        services.renewer.add_lease(lease)
+        self._track_ownership(lease)
+        return lease
 
-    def _remove_grant(self, grant: Grant) -> None:
-        with self._mutex:
-            self._grants.discard(grant)
+    def _get_services(self, cluster: Cluster) -> _ClusterServices:
+        if cluster.context not in self._services:
+            connection = self._connection.bind_cluster(cluster)
+            key_watcher = KeyWatcher(connection, cluster.context)
+            self._services[cluster.context] = _ClusterServices(connection, Renewer(connection, cluster), key_watcher)
+        return self._services[cluster.context]
 
-    def close(self, cause: ClosedError) -> None:
-        """Release all leases, and refuse further ones."""
+    def _track_ownership(self, ownership: Ownership) -> None:
+        self._ownerships.add(ownership)
+        ownership.released.callbacks.add(lambda: self._ownerships.discard(ownership))
+
+    async def acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> Contender:
+        """Return a granted contender. Queue again if one outlasts its deadline or the cluster."""
+        while True:
+            self._open_context.raise_if_ended()
+            lease = await self._choose_lease(context, name)
+            services = self._services[lease.cluster_context]
+            request = coordination.AcquireRequest(
+                name=name, value=value, only_if_free=only_if_free, checks_loss_revision=True
+            )
+            contender = self._start_contender(lease, request, services)
+            try:
+                await contender.wait_for_grant(context)
+                return contender
+            except BaseException as error:
+                # The caller has started no work, so the lock is released at once.
+                contender.request_release(ClosedError("the lock was not acquired"))
+                await contender.wait_for_release(read_clock(), _MAX_WITHDRAWAL_WAIT)
+                if not _should_queue_again(contender, error):
+                    raise
+
+    def _start_contender(
+        self, lease: LockLease, request: coordination.AcquireRequest, services: _ClusterServices
+    ) -> Contender:
+        contender = Contender(
+            lease,
+            request,
+            services.key_watcher,
+            lambda context: self.grant_lease(context, LockLease, services.connection),
+        )
+        services.renewer.add_ownership(contender)
+        self._track_ownership(contender)
+        return contender
+
+    def _find_lease(self, name: bytes) -> LockLease | None:
+        return next((lease for lease in list(self._shared_leases) if lease.can_take(name)), None)
+
+    async def _choose_lease(self, context: Context, name: bytes) -> LockLease:
+        """Return a lease that can take name. Concurrent first acquisitions wait for one grant, and share its lease."""
+        context.raise_if_ended()
+        if self._pending_grant and not self._find_lease(name):
+            await context.wait_for_flag(self._pending_grant)
+        if lease := self._find_lease(name):
+            return lease
+        grant_ended = Flag()
+        self._pending_grant = grant_ended
+        try:
+            granted = await self.grant_lease(context, LockLease)
+        finally:
+            grant_ended.set()
+        self._shared_leases[granted] = None
+        granted.context.add_callback(lambda _: self._shared_leases.pop(granted))
+        return granted
+
+    async def close(self, cause: QuorateError) -> None:
+        """Release all locks and leases, and refuse further ones."""
         start_time = read_clock()
-        with self._mutex:
-            self._is_closed, grants = True, list(self._grants)
-        for grant in grants:
-            grant.release_lease(cause)
-        for grant in grants:
-            grant.wait_for_revocation(start_time)
+        self._open_context.cancel(cause)
+        ownerships = list(self._ownerships)
+        for ownership in ownerships:
+            ownership.request_release(cause)
+        for ownership in ownerships:
+            await ownership.wait_for_release(start_time)

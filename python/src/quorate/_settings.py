@@ -27,7 +27,9 @@ def parse_endpoints(endpoints: str | Iterable[str]) -> tuple[list[str], bool]:
             addresses.append(f"{match[2]}:{port}")
             schemes.add((match[1] or "").lower())
         else:
-            raise ValueError(f"endpoint {endpoint!r} is invalid, expected HOST, HOST:PORT, an http or https URL, or unix:PATH")
+            raise ValueError(
+                f"endpoint {endpoint!r} is invalid, expected HOST, HOST:PORT, an http or https URL, or unix:PATH"
+            )
     if not addresses:
         raise ValueError("endpoints is empty, expected HOST:PORT[,HOST:PORT...]")
     if {"http", "https"} <= schemes:
@@ -36,7 +38,7 @@ def parse_endpoints(endpoints: str | Iterable[str]) -> tuple[list[str], bool]:
 
 
 def _read_pem(path: FilePath | None) -> bytes | None:
-    """Put each boundary on a line of its own. TLS libraries skip a block that follows a byte order mark or no newline."""
+    """Put each boundary on a line of its own. TLS libraries skip a block after a byte order mark or no newline."""
     if path is None:
         return None
     content = _BOUNDARY_PATTERN.sub(rb"\n\1\n", pathlib.Path(path).read_bytes().replace(b"\xef\xbb\xbf", b""))

@@ -5,13 +5,15 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
+import math
 import threading
 
 from . import _etcd_pb2 as pb
 from ._connection import MAX_RETRY_DELAY, Connection
-from ._context import Context, limit_timeout, read_clock, start_thread
+from ._context import Context, Flag, read_clock
+from ._runtime import Runtime
 from ._watch import PROGRESS_INTERVAL, Watcher
-from .errors import ClosedError, ClusterChangedError, QuorateError
+from .errors import ClosedError, QuorateError
 from .transactions import decode_key, encode_key, encode_prefix
 
 # How long a cache counts as current after the start of a read whose revision it has reached.
@@ -42,21 +44,21 @@ class Snapshot:
 class Cache:
     """Always the exact state of its prefix at one revision, which never decreases within one cluster."""
 
-    def __init__(self, connection: Connection, client_context: Context, prefix: str, request_timeout: float) -> None:
+    def __init__(self, runtime: Runtime, connection: Connection, prefix: str) -> None:
         """Use Client.open_cache."""
+        self._runtime = runtime
         self._connection = connection
         self._key, self._range_end = encode_prefix(prefix)
-        self._changed = threading.Condition()
+        # It makes each update atomic for the threads that read. Only the event loop writes.
+        self._mutex = threading.RLock()
         self._values: dict[bytes, bytes] = {}
-        self._revision, self._change_count, self._current_until = 0, 0, 0.0
+        self._revision = 0
+        self._change_count = 0
+        self._next_change = Flag()
+        self._current_until = 0.0
         self._error: QuorateError | None = None
         # The send time and the revision of each read whose revision the cache has not reached, oldest first.
         self._samples: collections.deque[tuple[float, int]] = collections.deque()
-        with Context(client_context, timeout=request_timeout) as context:
-            self._list_keys(context)
-        self._context = Context(client_context)
-        start_thread(self._follow_changes)
-        start_thread(self._sample_revisions)
 
     def __enter__(self) -> Cache:
         return self
@@ -66,57 +68,74 @@ class Cache:
 
     def close(self) -> None:
         """Stop following changes."""
-        if not self._connection.is_inherited():
-            self._context.cancel(ClosedError("the cache is closed"))
+        if not self._runtime.is_inherited() and not self._context.has_ended():
+            self._runtime.run_call(self._context, lambda _: self._stop_updates())
 
     def get_value(self, key: str) -> bytes | None:
         """Return the value of key, which includes the prefix."""
-        self._connection.raise_if_inherited()
-        with self._changed:
+        self._runtime.raise_if_inherited()
+        with self._mutex:
             return self._values.get(encode_key(key))
 
     def get_status(self) -> CacheStatus:
-        self._connection.raise_if_inherited()
-        with self._changed:
+        self._runtime.raise_if_inherited()
+        with self._mutex:
             return CacheStatus(self._revision, self._error is None and read_clock() < self._current_until, self._error)
 
     def get_snapshot(self) -> Snapshot:
-        self._connection.raise_if_inherited()
-        with self._changed:
-            return Snapshot(self.get_status(), {decode_key(key): value for key, value in self._values.items()}, self._change_count)
+        self._runtime.raise_if_inherited()
+        with self._mutex:
+            status = self.get_status()
+            values = self._values.copy()
+            change_count = self._change_count
+        return Snapshot(status, {decode_key(key): value for key, value in values.items()}, change_count)
 
     def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Snapshot:
-        """Return a snapshot once the values have changed since previous, or after timeout seconds. Raise ClosedError after close."""
-        self._connection.raise_if_inherited()
-        timeout = None if timeout is None else limit_timeout(timeout)
-        with self._changed:
-            self._changed.wait_for(lambda: self._change_count != previous.change_count or self._context.get_cause(), timeout)
-            self._context.raise_if_ended()
-            return self.get_snapshot()
+        """Return a snapshot once the values have changed since previous, or after timeout seconds.
 
-    def _follow_changes(self) -> None:
-        while not self._context.get_cause():
+        Raise ClosedError after close.
+        """
+
+        async def wait_for_update(context: Context) -> None:
+            if self._change_count == previous.change_count:
+                await context.wait_for_flag(self._next_change, timeout=math.inf if timeout is None else timeout)
+            context.raise_if_ended()
+
+        self._runtime.run_call(self._context, wait_for_update)
+        return self.get_snapshot()
+
+    async def _start_updates(self, context: Context, client_context: Context) -> Cache:
+        await self._list_keys(context)
+        self._context = Context(client_context)
+        self._context.start_task(self._follow_changes())
+        self._context.start_task(self._sample_revisions())
+        return self
+
+    async def _stop_updates(self) -> None:
+        self._context.cancel(ClosedError("the cache is closed"))
+
+    async def _follow_changes(self) -> None:
+        while not self._context.has_ended():
             try:
                 if self._error:
-                    self._list_keys(self._context)
-                self._watcher.follow_changes(self._context, self._apply_changes)
+                    await self._list_keys(self._context)
+                await self._watcher.follow_changes(self._context, self._apply_changes)
             except QuorateError as error:
                 self._error = error
-            self._context.sleep_unless_ended(MAX_RETRY_DELAY)
-        with self._changed:
-            self._changed.notify_all()
+            await self._context.sleep_unless_ended(MAX_RETRY_DELAY)
 
-    def _sample_revisions(self) -> None:
+    async def _sample_revisions(self) -> None:
         send_time = self._current_until - _MAX_LAG
-        while self._context.sleep_unless_ended(send_time + PROGRESS_INTERVAL - read_clock()):
-            watcher, send_time = self._watcher, read_clock()
+        request = pb.RangeRequest(key=self._key, count_only=True)
+        while await self._context.sleep_unless_ended(send_time + PROGRESS_INTERVAL - read_clock()):
+            watcher = self._watcher
+            send_time = read_clock()
             with contextlib.suppress(QuorateError), Context(self._context, timeout=_MAX_LAG) as context:
-                revision = watcher.read_revision(context)
-                with self._changed:
-                    # A later listing may be of another cluster.
-                    if watcher is self._watcher:
-                        self._samples.append((send_time, revision))
-                        self._consume_samples()
+                response = await watcher.connection.read_range(context, request)
+                # A later listing may be of another cluster.
+                if watcher is self._watcher:
+                    self._samples.append((send_time, response.header.revision))
+                    self._consume_samples()
 
     def _consume_samples(self) -> None:
         while self._samples:
@@ -127,34 +146,24 @@ class Cache:
                 return
             self._samples.popleft()
 
-    def _list_keys(self, context: Context) -> None:
+    async def _list_keys(self, context: Context) -> None:
         """Replace the values, and the watcher of their later changes."""
-        link = self._connection.selector.current
-        connection, start_time = self._connection.bind_cluster(link.cluster), read_clock()
-        key_values, revision = connection.read_pages(context, self._key, self._range_end)
+        connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
+        start_time = read_clock()
+        key_values, revision = await connection.read_pages(context, self._key, self._range_end)
         values = {stored.key: stored.value for stored in key_values}
-        with self._changed:
+        with self._mutex:
             if values != self._values:
                 self._signal_change()
-            self._values, self._revision, self._current_until, self._error = values, revision, start_time + _MAX_LAG, None
-            self._samples.clear()
-            self._watcher = Watcher(
-                connection,
-                self._key,
-                revision,
-                self._range_end,
-                needs_progress=True,
-                verify_history=self._verify_values,
-                verified_link=link,
-            )
+            self._values = values
+            self._revision = revision
+            self._current_until = start_time + _MAX_LAG
+            self._error = None
+        self._samples.clear()
+        self._watcher = Watcher(connection, self._key, self._range_end, revision)
 
-    def _verify_values(self, context: Context) -> None:
-        key_values, _ = self._watcher.connection.read_pages(context, self._key, self._range_end, self._revision, len(self._values))
-        if {stored.key: stored.value for stored in key_values} != self._values:
-            raise ClusterChangedError("the history of the cached keys has changed, as after a restore of etcd")
-
-    def _apply_changes(self, changes: list[pb.KeyValue]) -> bool:
-        with self._changed:
+    def _apply_changes(self, changes: list[pb.KeyValue]) -> None:
+        with self._mutex:
             self._revision = self._watcher.revision
             for change in changes:
                 if change.version == 0:
@@ -164,8 +173,8 @@ class Cache:
             if changes:
                 self._signal_change()
             self._consume_samples()
-        return False
 
     def _signal_change(self) -> None:
         self._change_count += 1
-        self._changed.notify_all()
+        self._next_change.set()
+        self._next_change = Flag()

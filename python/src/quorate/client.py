@@ -3,32 +3,36 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import math
 import os
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
 
 from . import _etcd_pb2 as pb
+from ._cluster import Cluster
 from ._connection import Connection
-from ._context import Context, jitter, read_clock
+from ._context import Context, jitter
 from ._failover import Selector
-from ._link import Link
+from ._lease import Lease
+from ._link import Link, Metadata
+from ._lock_queries import find_leader, list_free_locks
 from ._registry import Registry
 from ._resolver import Resolver
+from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
 from .cache import Cache
-from .errors import ClosedError, ClusterChangedError, DeadlineExceededError, LeaseUnconfirmedError, LockHeldError, QuorateError
-from .lock import Lock, TokenOvertakenError, find_holder, is_contender, normalize_name
+from .errors import ClosedError, DeadlineExceededError, LockHeldError
+from .lock import Lock
 from .session import Session
 from .transactions import (
     Condition,
     Delete,
-    Get,
     KeyValue,
     Operation,
     Put,
     TransactionResult,
+    decode_key,
     decode_key_value,
     decode_result,
     encode_condition,
@@ -40,14 +44,8 @@ from .transactions import (
 
 # It keeps a search for free locks within etcd's 128 operations per transaction.
 _NAMES_PER_READ = 32
-# How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
-_MAX_WITHDRAWAL_WAIT = 1.0
 
-
-@functools.cache
-def _get_first_process_id() -> int:
-    """A fork inherits the cached result, as it inherits the state of grpcio."""
-    return os.getpid()
+_Result = TypeVar("_Result")
 
 
 class Client:
@@ -66,7 +64,7 @@ class Client:
         request_timeout: float = 10,
         owner: str = "",
     ) -> None:
-        """Connect and log in, or raise an error within request_timeout.
+        """Start the package's threads, connect and log in, or raise an error within request_timeout.
 
         Args:
             endpoints: Replicas or proxies, as HOST, HOST:PORT, a URL or unix:PATH. A string may list several.
@@ -84,23 +82,28 @@ class Client:
         addresses, is_https = parse_endpoints(endpoints)
         tls_files = TLSFiles(ca_file, cert_file, key_file) if is_https or ca_file or cert_file or key_file else None
         login = pb.LoginRequest(name=username, password=password)
-        if _get_first_process_id() != os.getpid():
-            raise QuorateError(
-                "this process was forked after its parent had created a Client, and grpcio would hang: use the start method spawn"
-            )
+        self._runtime = get_runtime()
         self._request_timeout = request_timeout
         self._owner = owner or f"{socket.gethostname()} pid {os.getpid()}"
-        self._context, resolver = Context(), Resolver()
-        selector = Selector(
-            self._context, addresses, lambda address: Link(address, resolver, tls_files and tls_files.load_credentials(), self._context)
-        )
-        self._connection = Connection(selector, login)
-        self._registry = Registry(self._connection, math.ceil(ttl), request_timeout)
+        self._context = Context()
+        resolver = Resolver(self._runtime.lookup_worker.submit_function)
+
+        def open_link(address: str, cluster: Cluster) -> Link:
+            return Link(address, resolver, tls_files and tls_files.load_credentials(), cluster, self._context)
+
+        async def send_nothing(_link: Link, _metadata: Metadata) -> None:
+            pass
+
+        async def connect_client(context: Context) -> None:
+            self._context.add_parent(self._runtime.context)
+            self._connection = Connection(Selector(self._context, addresses, open_link), login)
+            self._registry = Registry(self._connection, self._context, math.ceil(ttl))
+            await self._connection.retry_attempts(context, send_nothing)
+
         try:
-            with self._open_request_context() as context:
-                self._connection.retry_attempts(context, lambda *_: None)
+            self._run_request(connect_client)
         except BaseException:
-            self.close()
+            self._runtime.call_soon(lambda: self._context.cancel(ClosedError("the client did not connect")))
             raise
 
     def __enter__(self) -> Client:
@@ -111,23 +114,25 @@ class Client:
 
     def close(self) -> None:
         """Release all locks, close all sessions and stop all caches. In a forked child, do nothing."""
-        if self._connection.is_inherited():
-            return
-        cause = ClosedError("the client is closed")
-        self._registry.close(cause)
-        self._context.cancel(cause)
+
+        async def close_client(_: Context) -> None:
+            cause = ClosedError("the client is closed")
+            await self._registry.close(cause)
+            self._context.cancel(cause)
+
+        if not self._runtime.is_inherited() and not self._context.has_ended():
+            self._runtime.run_call(self._context, close_client)
 
     def get_key(self, key: str) -> KeyValue | None:
         """Read a key linearizably."""
-        with self._open_request_context() as context:
-            response = self._connection.read_range(context, pb.RangeRequest(key=encode_key(key)))
+        request = pb.RangeRequest(key=encode_key(key))
+        response = self._run_request(lambda context: self._connection.read_range(context, request))
         return next(map(decode_key_value, response.key_values), None)
 
     def list_keys(self, prefix: str) -> list[KeyValue]:
         """Read the keys that start with prefix, in order and at one revision."""
-        connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
-        with self._open_request_context() as context:
-            key_values, _ = connection.read_pages(context, *encode_prefix(prefix))
+        key, range_end = encode_prefix(prefix)
+        key_values, _ = self._run_request(lambda context: self._bind_connection().read_pages(context, key, range_end))
         return [decode_key_value(stored) for stored in key_values]
 
     def put_key(self, key: str, value: bytes | str, lease_id: int = 0) -> int:
@@ -139,81 +144,92 @@ class Client:
         self.run_transaction(Delete(key))
 
     def run_transaction(self, *operations: Operation, conditions: Iterable[Condition] = ()) -> TransactionResult:
-        """Apply operations atomically if all conditions hold. Only after OutcomeUnknownError may a failed call have had an effect."""
-        comparisons, encoded = list(map(encode_condition, conditions)), list(map(encode_operation, operations))
-        with self._open_request_context() as context:
-            return decode_result(self._connection.send_transaction(context, comparisons, encoded))
+        """Apply operations atomically if all conditions hold. Only OutcomeUnknownError leaves the effect open."""
+        comparisons = list(map(encode_condition, conditions))
+        encoded = list(map(encode_operation, operations))
+        return decode_result(
+            self._run_request(lambda context: self._connection.send_transaction(context, comparisons, encoded))
+        )
 
     def open_session(self) -> Session:
         """Grant a lease that is renewed until the session is closed, for keys that must end with this process."""
-        with self._open_request_context() as context:
-            return Session(self._registry, context)
+
+        async def grant_session(context: Context) -> Session:
+            lease = await self._registry.grant_lease(context, Lease)
+            return Session(self._runtime, lease, self._request_timeout, lease.id)
+
+        return self._runtime.run_call(self._context, grant_session, Session._release_ownership, self._request_timeout)
 
     def open_cache(self, prefix: str) -> Cache:
         """Read the keys that start with prefix, and follow their changes until the cache is closed."""
-        return Cache(self._connection, self._context, prefix, self._request_timeout)
+        cache = Cache(self._runtime, self._connection, prefix)
+        return self._runtime.run_call(
+            self._context,
+            lambda context: cache._start_updates(context, self._context),
+            Cache._stop_updates,
+            self._request_timeout,
+        )
 
     def acquire_lock(self, name: str, timeout: float | None = None) -> Lock:
-        """Wait for the lock, in order of arrival, or raise DeadlineExceededError after timeout. After an error, it is not held."""
+        """Wait for the lock in order of arrival, or raise DeadlineExceededError. After any error, it is not held."""
         return self.acquire_leadership(name, self._owner, timeout)
 
     def try_lock(self, *names: str) -> Lock:
         """Take a random one of the free locks among names, or raise LockHeldError. A held lock costs no write."""
         if not names:
             raise ValueError("names is empty, expected at least one lock name")
-        shuffled = jitter.sample(list(map(normalize_name, names)), len(names))
-        for start in range(0, len(shuffled), _NAMES_PER_READ):
-            for name in self._list_free_locks(shuffled[start : start + _NAMES_PER_READ]):
-                with contextlib.suppress(LockHeldError):
-                    return self._queue_for_lock(name, encode_value(self._owner), self._request_timeout, should_wait=False)
-        raise LockHeldError(f"the lock {names[0]!r} is held" if len(names) == 1 else f"all {len(names)} locks are held")
+        shuffled = jitter.sample(list(map(encode_key, names)), len(names))
+        value = encode_value(self._owner)
+
+        async def take_free_lock(context: Context) -> Lock:
+            for start in range(0, len(shuffled), _NAMES_PER_READ):
+                with Context(context, timeout=self._request_timeout) as read_context:
+                    free_names = await list_free_locks(
+                        self._connection, read_context, shuffled[start : start + _NAMES_PER_READ]
+                    )
+                for name in free_names:
+                    with (
+                        contextlib.suppress(LockHeldError),
+                        Context(context, timeout=self._request_timeout) as lock_context,
+                    ):
+                        return await self._acquire_lock(lock_context, name, value, only_if_free=True)
+            raise LockHeldError(
+                f"the lock {names[0]!r} is held" if len(names) == 1 else f"all {len(names)} locks are held"
+            )
+
+        return self._runtime.run_call(self._context, take_free_lock, Lock._release_ownership)
 
     def acquire_leadership(self, name: str, value: bytes | str, timeout: float | None = None) -> Lock:
-        """Wait until this candidate leads the election. An election is a lock whose key holds value, so closing the lock resigns."""
-        name = normalize_name(name)
+        """Wait until this candidate leads. An election is a lock whose key holds value, so closing the lock resigns."""
+        encoded_name = encode_key(name)
+        encoded_value = encode_value(value)
         if timeout is not None and not timeout > 0:
-            raise ValueError(f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait")
-        try:
-            return self._queue_for_lock(name, encode_value(value), timeout, should_wait=True)
-        except DeadlineExceededError as error:
-            raise DeadlineExceededError(f"{name!r} was not acquired within {timeout} s: {error}") from None
+            raise ValueError(
+                f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait"
+            )
+
+        async def wait_for_lock(context: Context) -> Lock:
+            try:
+                return await self._acquire_lock(context, encoded_name, encoded_value, only_if_free=False)
+            except DeadlineExceededError as error:
+                raise DeadlineExceededError(
+                    f"{decode_key(encoded_name)!r} was not acquired within {timeout} s: {error}"
+                ) from None
+
+        return self._runtime.run_call(self._context, wait_for_lock, Lock._release_ownership, timeout)
 
     def get_leader(self, name: str) -> KeyValue | None:
-        """Return the key of the election's first candidate, unless that still waits. Its create_revision is the fencing token."""
-        name = normalize_name(name)
-        with self._open_request_context() as context:
-            leader = find_holder(self._connection, context, name)
+        """Return the key of the candidate that leads the election. Its create_revision is the fencing token."""
+        encoded_name = encode_key(name)
+        leader = self._run_request(lambda context: find_leader(self._connection, context, encoded_name))
         return decode_key_value(leader) if leader else None
 
-    def _open_request_context(self) -> Context:
-        return Context(self._context, timeout=self._request_timeout)
+    def _run_request(self, send_request: Callable[[Context], Awaitable[_Result]]) -> _Result:
+        return self._runtime.run_call(self._context, send_request, timeout=self._request_timeout)
 
-    def _list_free_locks(self, names: Sequence[str]) -> list[str]:
-        reads = []
-        for name in names:
-            reads.append(encode_operation(Get(name)))
-            key, range_end = encode_prefix(name + "/")
-            reads.append(pb.Operation(range=pb.RangeRequest(key=key, range_end=range_end, limit=1)))
-        with self._open_request_context() as context:
-            ranges = [result.range.key_values for result in self._connection.send_transaction(context, [], reads).results]
-        return [
-            name
-            for name, guards, contenders in zip(names, ranges[::2], ranges[1::2], strict=True)
-            if not any(guard.lease_id for guard in guards) and not any(is_contender(name, stored) for stored in contenders)
-        ]
+    def _bind_connection(self) -> Connection:
+        return self._connection.bind_cluster(self._connection.selector.current.cluster)
 
-    def _queue_for_lock(self, name: str, value: bytes, timeout: float | None, should_wait: bool) -> Lock:
-        """Queue again with a new lease if an attempt outlasts its lease, its token or the cluster."""
-        with Context(self._context, timeout=timeout) as context:
-            while True:
-                lock = Lock(self._registry, context, name)
-                try:
-                    lock._acquire_key(context, value, should_wait)
-                    return lock
-                except BaseException as error:
-                    is_outdated = isinstance(lock._context.get_cause(), LeaseUnconfirmedError | ClusterChangedError)
-                    # The caller has started no work, so the lock is released at once.
-                    lock._grant.release_lease(ClosedError("the lock was not acquired"))
-                    lock._grant.wait_for_revocation(read_clock(), _MAX_WITHDRAWAL_WAIT)
-                    if not isinstance(error, QuorateError if is_outdated else TokenOvertakenError):
-                        raise
+    async def _acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> Lock:
+        contender = await self._registry.acquire_lock(context, name, value, only_if_free)
+        return Lock(self._runtime, contender, self._request_timeout)

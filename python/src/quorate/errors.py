@@ -8,11 +8,13 @@ class QuorateError(Exception):
 class RequestError(QuorateError):
     """A request failed with a gRPC status. A write that raises it was not applied."""
 
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(code, message)
+    def __init__(self, code: str, message: str, reason: str = "") -> None:
+        super().__init__(code, message, reason)
         #: The name of the status code, such as PERMISSION_DENIED.
         self.code = code
         self.message = message
+        #: The name of a Failure.Reason of coordination.proto, such as REASON_LOCK_IN_USE, or empty.
+        self.reason = reason
 
     def __str__(self) -> str:
         return self.message
@@ -24,6 +26,10 @@ class DeadlineExceededError(QuorateError, TimeoutError):
 
 class OutcomeUnknownError(QuorateError):
     """A write got no definite answer. It may have been applied, or may still be, at most once."""
+
+
+class UnsupportedServerError(QuorateError):
+    """No endpoint is a replica or a proxy of Quorate 0.5 or later."""
 
 
 class LockHeldError(QuorateError):
@@ -39,11 +45,11 @@ class SessionEndedError(QuorateError):
 
 
 class LockLostError(SessionEndedError):
-    """The lock's key was deleted or has left its lease, or try-locks are no longer excluded. A transaction that raises it wrote nothing."""
+    """The lock was broken, or its key was deleted or has left its lease. A transaction that raises it wrote nothing."""
 
 
 class LeaseUnconfirmedError(SessionEndedError):
-    """No renewal was acknowledged in time, so the lease may expire soon. Or the end of a `with` block could not confirm its session."""
+    """The cluster has not confirmed the session in time: by a renewal, or at the end of a `with` block."""
 
 
 class LeaseEndedError(SessionEndedError):
@@ -51,7 +57,11 @@ class LeaseEndedError(SessionEndedError):
 
 
 class ClusterChangedError(SessionEndedError):
-    """Another cluster, such as a restored one, has replaced the one that issued a lease, a token or a revision."""
+    """A restored cluster has replaced the one that issued a lease, a token or a revision."""
+
+
+class HistoryRolledBackError(SessionEndedError):
+    """The cluster lacks a revision that this client has seen. Every call raises it until the cluster is restored."""
 
 
 class ClosedError(SessionEndedError):

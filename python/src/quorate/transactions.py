@@ -1,6 +1,7 @@
 """Keys, and the parts of a transaction.
 
-A key is a str, whose surrogate escapes stand for bytes that are not UTF-8. A value is bytes, and a str is stored as UTF-8.
+A key is a str, whose surrogate escapes stand for bytes that are not UTF-8.
+A value is bytes, and a str is stored as UTF-8.
 """
 
 from __future__ import annotations
@@ -107,7 +108,9 @@ def encode_operation(operation: Operation) -> pb.Operation:
         case Put(key, value, lease_id):
             return pb.Operation(put=pb.PutRequest(key=encode_key(key), value=encode_value(value), lease_id=lease_id))
         case Delete(key, is_prefix):
-            return pb.Operation(delete=pb.DeleteRequest(key=encode_key(key), range_end=encode_prefix(key)[1] if is_prefix else b""))
+            return pb.Operation(
+                delete=pb.DeleteRequest(key=encode_key(key), range_end=encode_prefix(key)[1] if is_prefix else b"")
+            )
     raise TypeError(f"operation has the type {type(operation).__name__}, expected Get, Put or Delete")
 
 
@@ -121,9 +124,20 @@ def encode_condition(condition: Condition) -> pb.Compare:
 
 
 def decode_key_value(stored: pb.KeyValue) -> KeyValue:
-    return KeyValue(decode_key(stored.key), stored.value, stored.create_revision, stored.mod_revision, stored.version, stored.lease_id)
+    return KeyValue(
+        decode_key(stored.key),
+        stored.value,
+        stored.create_revision,
+        stored.mod_revision,
+        stored.version,
+        stored.lease_id,
+    )
 
 
 def decode_result(response: pb.TxnResponse) -> TransactionResult:
-    keys = {decode_key(stored.key): decode_key_value(stored) for result in response.results for stored in result.range.key_values}
+    keys = {
+        decode_key(stored.key): decode_key_value(stored)
+        for result in response.results
+        for stored in result.range.key_values
+    }
     return TransactionResult(response.succeeded, response.header.revision, keys)

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import logging
 import os
 import random
 import sys
@@ -65,16 +66,31 @@ def write_register(index: int) -> None:
     except TimeoutError:
         send_report(RefusedValue=value)
         return
-    observed = {"Value": previous.value.decode(), "Revision": previous.mod_revision} if (previous := result.keys.get(key)) else {}
+    observed = (
+        {"Value": previous.value.decode(), "Revision": previous.mod_revision}
+        if (previous := result.keys.get(key))
+        else {}
+    )
     send_report(
         Operation=operation
-        | {"End": send_report(), "IsAcknowledged": True, "HasChanged": True, "Revision": result.revision, "Observed": observed}
+        | {
+            "End": send_report(),
+            "IsAcknowledged": True,
+            "HasChanged": True,
+            "Revision": result.revision,
+            "Observed": observed,
+        }
     )
 
 
 def report_cache(_: int) -> None:
     snapshot = cache.get_snapshot()
-    send_report(Cache={"Revision": snapshot.status.revision, "Values": {key: value.decode() for key, value in snapshot.values.items()}})
+    send_report(
+        Cache={
+            "Revision": snapshot.status.revision,
+            "Values": {key: value.decode() for key, value in snapshot.values.items()},
+        }
+    )
 
 
 def repeat_step(run_step: Callable[[int], None]) -> None:
@@ -84,6 +100,14 @@ def repeat_step(run_step: Callable[[int], None]) -> None:
         time.sleep(0.05)
 
 
+class FailureHandler(logging.Handler):
+    """Reports what the package logs: a background task or a callback has failed."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        send_report(Failure=self.format(record))
+
+
+logging.getLogger().addHandler(FailureHandler(logging.ERROR))
 threading.excepthook = lambda failure: send_report(Failure=repr(failure.exc_value))
 client = quorate.Client(request_timeout=60, **config)
 cache = client.open_cache(prefix + "python/")

@@ -1,0 +1,324 @@
+"""One acquisition of a lock, from Acquire to Release. The cluster decides who holds the lock."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
+from ._connection import describe_timeout
+from ._context import Context, Flag
+from ._key_watcher import KeyWatch, KeyWatcher
+from ._link import COORDINATION_SERVICE
+from ._lock_lease import LockLease
+from ._outcome import get_failure
+from ._ownership import Ownership
+from .errors import (
+    ClosedError,
+    LeaseUnconfirmedError,
+    LockHeldError,
+    LockLostError,
+    QuorateError,
+    RequestError,
+    SessionEndedError,
+)
+from .transactions import decode_key
+
+_ABSENT = coordination.CONTENDER_STATE_UNSPECIFIED
+_WAITING = coordination.CONTENDER_STATE_WAITING
+_GRANTED = coordination.CONTENDER_STATE_GRANTED
+_BROKEN = coordination.CONTENDER_STATE_BROKEN
+
+# The latest time at which a lock is reported as acquired, as a fraction of the TTL since send_time.
+_GRANT_FRACTION = 0.4
+# It saves a lock that is held briefly the watch of its key.
+_HOLDER_WATCH_DELAY = 0.1
+# The pause after a watch or a release was rejected.
+_REJECTION_DELAY = 2.0
+
+
+class Contender(Ownership):
+    """The key NAME/<lease>, which waits for its lock or holds it.
+
+    One task sends its Acquire and later its Release, so a caller that gives up only has to call request_release.
+    """
+
+    def __init__(
+        self,
+        lease: LockLease,
+        request: coordination.AcquireRequest,
+        key_watcher: KeyWatcher,
+        grant_lease: Callable[[Context], Awaitable[LockLease]],
+    ) -> None:
+        super().__init__(lease.connection, lease.cluster_context, lease.ttl, lease.send_time)
+        self.name: bytes = request.name
+        self.key = b""
+        #: It is 0 until Acquire has returned the contender.
+        self.token = 0
+        self.state: int = _ABSENT
+        #: A revision at which the contender was on its lease and not broken.
+        self.verified_revision = 0
+        self._lease = lease
+        self._key_watcher = key_watcher
+        self._grant_lease = grant_lease
+        # The lease to which an unfinished Transfer may have moved the key.
+        self._transfer_target: LockLease | None = None
+        self._transfer_ended: Flag | None = None
+        # Set when state or send_time changes.
+        self._changed = Flag()
+        # Why the release does not prove that the lock lasted until then.
+        self._release_error: QuorateError | None = LeaseUnconfirmedError("the lock was not released")
+        self._release_answered = Flag()
+        self._has_own_lease = False
+        lease.add_contender(self)
+        lease.reserved_names.add(self.name)
+        self.cluster_context.start_task(self._run_lifecycle(request))
+
+    def is_waiting(self) -> bool:
+        return self.state == _WAITING
+
+    def is_settled_on(self, lease: LockLease) -> bool:
+        """Return whether the renewals and listings of lease apply to the contender."""
+        return self.token != 0 and self._lease is lease and not self._transfer_target and not self.context.has_ended()
+
+    async def wait_for_grant(self, context: Context) -> None:
+        """Return when the lock is held with a recent renewal. After an outage, its deadline may be near."""
+        with Context(context, self.context) as wait_context:
+            while self.check_deadline() and not (self.state == _GRANTED and self.get_time_until(_GRANT_FRACTION) > 0):
+                self._changed.clear()
+                await wait_context.wait_for_flag(self._changed)
+                if cause := context.get_cause():
+                    raise describe_timeout(cause, "" if self.token else self.context.last_failure)
+        self.context.raise_if_ended()
+
+    def extend_deadline(self, send_time: float) -> None:
+        super().extend_deadline(send_time)
+        self._changed.set()
+
+    def record_state(self, state: int, revision: int) -> None:
+        """Record what a response, an event or a listing has shown at revision. They arrive in any order."""
+        if state not in (_WAITING, _GRANTED):
+            self.state = state
+            self.report_loss(self._build_loss_error(state))
+        elif self.state != _GRANTED:
+            self.state = state
+            self._changed.set()
+        self.verified_revision = max(self.verified_revision, revision)
+
+    def _build_loss_error(self, state: int) -> LockLostError:
+        if state == _BROKEN:
+            return LockLostError(f"the lock {decode_key(self.name)!r} was broken")
+        return LockLostError(f"the lock key {decode_key(self.key)!r} was deleted, or has left its lease")
+
+    async def _run_lifecycle(self, request: coordination.AcquireRequest) -> None:
+        first_lease = self._lease
+        first_epoch = first_lease.epoch
+        try:
+            await self._send_acquire(request)
+        except QuorateError as error:
+            self.request_release(error)
+        # Any unknown outcome on this lease may be that of an Acquire which is still on its way.
+        may_exist = self.token != 0 or first_lease.epoch != first_epoch
+        await self.context.sleep_unless_ended()
+        if self._has_own_lease:
+            self._lease.context.cancel(self.context.get_cause() or ClosedError())
+        await self.wait_until_work_stops()
+        if self._transfer_ended:
+            await self.cluster_context.wait_for_flag(self._transfer_ended)
+        if self._has_own_lease:
+            # One commit deletes the key and all others of the lease, so the next holder sees none of them.
+            self._lease.request_release(ClosedError("the lock was released"))
+        if self._lease.release_context.has_ended():
+            await self.cluster_context.wait_for_flag(self._lease.released)
+        if may_exist:
+            await self._delete_key()
+        self._release_answered.set()
+        first_lease.reserved_names.discard(self.name)
+        for lease in filter(None, (self._lease, self._transfer_target)):
+            lease.remove_contender(self)
+        self.released.set()
+
+    async def _send_acquire(self, request: coordination.AcquireRequest) -> None:
+        name = decode_key(self.name)
+        try:
+            response = await self._lease.send_command(self.context, request, coordination.AcquireResponse)
+        except RequestError as error:
+            if get_failure(error).reason == coordination.Failure.REASON_KEY_EXISTS:
+                self._lease.is_shared = False
+            if error.code != "PERMISSION_DENIED":
+                raise
+            advice = f"a lock needs read and write permission for the key {name!r} and the prefix {name + '/'!r}"
+            raise RequestError(error.code, f"{error}: {advice}") from None
+        if not response.HasField("contender"):
+            raise LockHeldError(f"the lock {name!r} is held")
+        self.key = response.contender.key
+        self.token = response.contender.token
+        self.record_state(response.contender.state, response.contender.mod_revision)
+        self._watch_key(_HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
+        if self.send_time < self._lease.send_time:
+            # The contender has missed a renewal during its Acquire.
+            self._lease.request_listing()
+
+    def _watch_key(self, delay: float) -> None:
+        watch = KeyWatch(self.context, self.key, self.verified_revision, self._handle_event, self._handle_watch_end)
+        self._key_watcher.add_watch(watch, delay)
+
+    def _handle_event(self, stored: pb.KeyValue) -> None:
+        if stored.mod_revision <= self.verified_revision:
+            return
+        lease_ids = [lease.id for lease in (self._lease, self._transfer_target) if lease]
+        if stored.create_revision != self.token or stored.lease_id not in lease_ids:
+            self.record_state(_ABSENT, 0)
+        elif stored.contender_state == _ABSENT:
+            self._lease.request_listing()
+        else:
+            self.record_state(stored.contender_state, stored.mod_revision)
+
+    def _handle_watch_end(self, refusal: RequestError | None) -> None:
+        """Replace the watch, after a listing has made up for the changes that it has missed."""
+        if refusal and self.is_waiting():
+            self.report_loss(refusal)
+        else:
+            self.context.start_task(self._restart_watch(_REJECTION_DELAY if refusal else 0))
+
+    async def _restart_watch(self, delay: float) -> None:
+        if await self.context.sleep_unless_ended(delay):
+            await self.context.wait_for_flag(self._lease.request_listing())
+            self._watch_key(0)
+
+    async def _delete_key(self) -> None:
+        """Release the contender, or else let its lease end when no other lock needs it."""
+        while True:
+            try:
+                return await self._send_release()
+            except QuorateError as error:
+                self._release_error = error
+            self._release_answered.set()
+            self._lease.is_shared = False
+            is_lease_needed = any(not other.context.has_ended() for other in self._lease.contenders)
+            if not is_lease_needed or not await self._lease.context.sleep_unless_ended(_REJECTION_DELAY):
+                return None
+
+    async def _send_release(self) -> None:
+        context = self.cluster_context
+        lease = self._lease
+        if not self.token:
+            await lease.send_command(context, coordination.RaiseEpochRequest(), coordination.RaiseEpochResponse)
+            listed, _ = await self.connection.list_contenders(context, self.name, lease.id)
+            if not listed:
+                return
+            self.key = listed[0].key
+            self.token = listed[0].token
+        first_epoch = lease.epoch
+        request = coordination.ReleaseRequest(key=self.key, token=self.token)
+        state = (await lease.send_command(context, request, coordination.ReleaseResponse)).previous_state
+        if state == _ABSENT and lease.epoch != first_epoch:
+            self._release_error = await self._explain_absence()
+        else:
+            self._release_error = None if state == _GRANTED else self._build_loss_error(state)
+
+    async def _explain_absence(self) -> QuorateError | None:
+        """Return None if only an unanswered Release of this contender can have deleted it."""
+        request = coordination.RenewRequest(lease=self._lease.id)
+        with contextlib.suppress(QuorateError):
+            method = COORDINATION_SERVICE + "Renew"
+            response = await self.connection.send_request(
+                self._lease.context, method, request, coordination.RenewResponse
+            )
+            if response.ttl_seconds > 0 and 0 < response.loss_revision <= self.verified_revision:
+                return None
+        return LeaseUnconfirmedError("the response to the lock's release was lost")
+
+    async def confirm_ownership(self, context: Context) -> None:
+        if self._has_own_lease:
+            with Context(context, self.context) as read_context:
+                listed, revision = await self.connection.list_contenders(read_context, self.name, self._lease.id)
+            self.record_state(
+                next((stored.state for stored in listed if stored.token == self.token), _ABSENT), revision
+            )
+            self.context.raise_if_ended()
+            return
+        # The response to Release has the state before it, so the confirmation costs no further call.
+        self.request_release(ClosedError("closed by its owner"))
+        with Context(context, self.cluster_context) as wait_context:
+            if not await wait_context.wait_for_flag(self._release_answered, timeout=self.get_time_until(1)):
+                raise wait_context.get_cause() or LeaseUnconfirmedError("the lock's release was not confirmed in time")
+        # Client.close may have revoked the lease before the Release.
+        if self._release_error and not isinstance(self._lease.context.get_cause(), ClosedError):
+            raise self._release_error
+
+    async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
+        is_held = pb.Compare(target=pb.Compare.CREATE_REVISION, key=self.key, create_revision=self.token)
+        response = await self.connection.send_transaction(context, [is_held], operations)
+        if not response.succeeded:
+            self.record_state(_ABSENT, 0)
+            raise self._build_loss_error(_ABSENT)
+        return response
+
+    async def proclaim_value(self, context: Context, value: bytes) -> None:
+        if self._transfer_ended:
+            await context.wait_for_flag(self._transfer_ended)
+        request = coordination.ProclaimRequest(key=self.key, token=self.token, value=value)
+        lease = self._lease
+        try:
+            await lease.send_command(context, request, coordination.ProclaimResponse, is_repeatable=False)
+        except RequestError as error:
+            reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
+            if get_failure(error).reason not in reasons:
+                raise
+            if not self.context.has_ended() and not self.is_settled_on(lease):
+                # Another thread has moved the key meanwhile.
+                return await self.proclaim_value(context, value)
+            self.record_state(_ABSENT, 0)
+            raise self._build_loss_error(_ABSENT) from None
+        return None
+
+    async def get_own_lease_id(self, context: Context) -> int:
+        """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
+        while not self._has_own_lease:
+            self.check_deadline()
+            self.context.raise_if_ended()
+            if self._transfer_ended:
+                await context.wait_for_flag(self._transfer_ended)
+                context.raise_if_ended()
+            elif self._lease.contenders == {self}:
+                self._lease.is_shared = False
+                self._has_own_lease = True
+            else:
+                self._start_transfer(await self._grant_lease(context))
+        return self._lease.id
+
+    def _start_transfer(self, target: LockLease) -> None:
+        """Let a background task move the key, since an interrupted Transfer would leave its lease unknown."""
+        if self._has_own_lease or self._transfer_ended or self.context.has_ended():
+            target.request_release(ClosedError("the lease has no locks"))
+            return
+        target.is_shared = False
+        target.add_contender(self)
+        self._transfer_target = target
+        self._transfer_ended = Flag()
+        self.context.start_task(self._transfer_key(target, self._transfer_ended))
+
+    async def _transfer_key(self, target: LockLease, ended: Flag) -> None:
+        source = self._lease
+        self.send_time = min(self.send_time, target.send_time)
+        request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id)
+        try:
+            # A repeated Transfer is rejected if the first was applied, so the listing decides in every case.
+            with contextlib.suppress(RequestError):
+                await source.send_command(self.context, request, coordination.TransferResponse)
+            send_time = target.send_time
+            listed, revision = await self.connection.list_contenders(self.context, self.name, target.id)
+            if not listed:
+                raise LockLostError(f"the lock key {decode_key(self.key)!r} could not be moved to a lease of its own")
+        except QuorateError as error:
+            self.report_loss(error if isinstance(error, SessionEndedError) else LeaseUnconfirmedError(str(error)))
+        else:
+            self._lease = target
+            self._transfer_target = None
+            self._has_own_lease = True
+            source.remove_contender(self)
+            self.record_state(listed[0].state, revision)
+            self.extend_deadline(send_time)
+        ended.set()

@@ -1,0 +1,57 @@
+"""A lease from its grant to its revocation."""
+
+from __future__ import annotations
+
+import contextlib
+
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
+from ._connection import Connection
+from ._context import Context
+from ._link import LEASE_SERVICE
+from ._ownership import Ownership
+from .errors import LeaseEndedError, QuorateError
+
+
+class Lease(Ownership):
+    """The lease of a session. A Renewer renews it until its context ends."""
+
+    def __init__(
+        self, connection: Connection, cluster_context: Context, grant: pb.LeaseResponse, send_time: float
+    ) -> None:
+        super().__init__(connection, cluster_context, grant.ttl, send_time)
+        self.id: int = grant.lease_id
+        cluster_context.start_task(self._revoke_after_work())
+
+    def prepare_renewal(self) -> None:
+        """Run before each renewal, which is sent only if the context has not ended."""
+
+    def record_renewal(self, response: coordination.RenewResponse, send_time: float) -> None:
+        if response.ttl_seconds > 0:
+            self.extend_deadline(send_time)
+        else:
+            self.report_end()
+
+    def report_end(self) -> None:
+        self.report_loss(LeaseEndedError("the lease expired or was revoked"))
+
+    async def confirm_ownership(self, context: Context) -> None:
+        request = pb.LeaseRequest(lease_id=self.id)
+        with Context(context, self.context) as read_context:
+            method = LEASE_SERVICE + "LeaseTimeToLive"
+            response = await self.connection.send_request(read_context, method, request, pb.LeaseResponse)
+        if response.ttl < 0:
+            self.report_end()
+            self.context.raise_if_ended()
+
+    async def get_own_lease_id(self, context: Context) -> int:
+        return self.id
+
+    async def _revoke_after_work(self) -> None:
+        await self.wait_until_work_stops()
+        # After an error, the lease has ended or expires by itself.
+        with contextlib.suppress(QuorateError):
+            request = pb.LeaseRequest(lease_id=self.id)
+            method = LEASE_SERVICE + "LeaseRevoke"
+            await self.connection.send_request(self.cluster_context, method, request, pb.HeaderResponse)
+        self.released.set()

@@ -1,0 +1,142 @@
+"""A lease that carries locks: its epoch, and the checks that let a renewal extend them."""
+
+from __future__ import annotations
+
+import contextlib
+from typing import TYPE_CHECKING
+
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
+from ._connection import Connection
+from ._context import Context, Flag
+from ._lease import Lease
+from ._link import COORDINATION_SERVICE, Link, Metadata, Response
+from ._outcome import build_refusal, get_failure, may_be_executed
+from .errors import ClosedError, QuorateError, RequestError
+
+if TYPE_CHECKING:
+    from ._contender import Contender
+
+# One page of ListContenders.
+_MAX_CONTENDER_COUNT = 1000
+
+Command = (
+    coordination.AcquireRequest
+    | coordination.ReleaseRequest
+    | coordination.ProclaimRequest
+    | coordination.TransferRequest
+    | coordination.RaiseEpochRequest
+)
+
+
+class LockLease(Lease):
+    """It carries at most one contender for each name, and is revoked when it is no longer used."""
+
+    def __init__(
+        self, connection: Connection, cluster_context: Context, grant: pb.LeaseResponse, send_time: float
+    ) -> None:
+        super().__init__(connection, cluster_context, grant, send_time)
+        #: It rises after each command whose outcome is unknown, so the next successful command fences that one.
+        self.epoch = 1
+        #: Whether it takes further contenders.
+        self.is_shared = True
+        #: The contenders that are attached to it or may be, until their release has ended.
+        self.contenders: set[Contender] = set()
+        #: The names whose key NAME/<id> is in use. A contender keeps its key when it moves to another lease.
+        self.reserved_names: set[bytes] = set()
+        self._was_used = True
+        self._listing_requested = Flag()
+        self._next_listing_ended = Flag()
+        self.context.add_callback(self._end_contenders)
+        cluster_context.start_task(self._run_listings())
+
+    def can_take(self, name: bytes) -> bool:
+        has_space = name not in self.reserved_names and len(self.contenders) < _MAX_CONTENDER_COUNT
+        return has_space and self.is_shared and self.check_deadline()
+
+    def add_contender(self, contender: Contender) -> None:
+        self.contenders.add(contender)
+        self._was_used = True
+
+    def remove_contender(self, contender: Contender) -> None:
+        self.contenders.discard(contender)
+        if not self.contenders and (not self.is_shared or self.context.has_ended()):
+            self.request_release(ClosedError("the lease has no locks"))
+
+    def _end_contenders(self, cause: QuorateError) -> None:
+        for contender in list(self.contenders):
+            contender.report_loss(cause)
+
+    def prepare_renewal(self) -> None:
+        if not self.contenders and not self._was_used:
+            self.request_release(ClosedError("the lease has no locks"))
+        self._was_used = False
+        # Renewals have another connection, so only a probe shows that the server of a waiter's watch is frozen.
+        if any(contender.is_waiting() for contender in self.contenders):
+            self.connection.selector.request_search()
+
+    def record_renewal(self, response: coordination.RenewResponse, send_time: float) -> None:
+        """Extend each contender that is known to be intact at loss_revision. A listing decides for the others."""
+        super().record_renewal(response, send_time)
+        for contender in self._list_settled_contenders():
+            if 0 < response.loss_revision <= contender.verified_revision:
+                contender.extend_deadline(send_time)
+            else:
+                self.request_listing()
+
+    def request_listing(self) -> Flag:
+        """Report their states to all contenders, by a read that starts after this call. The result is set after it."""
+        self._listing_requested.set()
+        return self._next_listing_ended
+
+    def _list_settled_contenders(self) -> list[Contender]:
+        return [contender for contender in self.contenders if contender.is_settled_on(self)]
+
+    async def _run_listings(self) -> None:
+        while await self.context.wait_for_flag(self._listing_requested) and not self.context.has_ended():
+            self._listing_requested.clear()
+            ended = self._next_listing_ended
+            self._next_listing_ended = Flag()
+            # After a rejection, the next renewal requests another listing, until the contenders' deadlines.
+            with contextlib.suppress(QuorateError):
+                await self._verify_contenders()
+            ended.set()
+        self._next_listing_ended.set()
+
+    async def _verify_contenders(self) -> None:
+        send_time = self.send_time
+        contenders = self._list_settled_contenders()
+        listed, revision = await self.connection.list_contenders(self.context, lease_id=self.id)
+        states = {(stored.key, stored.token): stored.state for stored in listed}
+        for contender in contenders:
+            if contender.is_settled_on(self):
+                state = states.get((contender.key, contender.token), coordination.CONTENDER_STATE_UNSPECIFIED)
+                contender.record_state(state, revision)
+                contender.extend_deadline(send_time)
+
+    async def send_command(
+        self, context: Context, request: Command, response_type: type[Response], is_repeatable: bool = True
+    ) -> Response:
+        """Send request with the lease's epoch. After a success, no earlier attempt of any command can take effect."""
+        method = COORDINATION_SERVICE + type(request).__name__.removesuffix("Request")
+        request.lease = self.id
+
+        async def send_attempt(link: Link, metadata: Metadata) -> Response:
+            request.epoch = self.epoch
+            try:
+                with self.connection.selector.search_while_late():
+                    return await link.call_method(context, method, request, response_type, metadata)
+            except RequestError as error:
+                failure = get_failure(error)
+                if failure.reason == coordination.Failure.REASON_STALE_EPOCH:
+                    self.epoch = max(self.epoch, failure.epoch)
+                    raise build_refusal(error.message) from None
+                if failure.reason == coordination.Failure.REASON_LEASE_ENDED and not isinstance(
+                    request, coordination.TransferRequest
+                ):
+                    self.report_end()
+                if may_be_executed(error):
+                    self.epoch = max(self.epoch, request.epoch + 1)
+                raise
+
+        return await self.connection.retry_attempts(context, send_attempt, is_repeatable)

@@ -1,0 +1,230 @@
+"""Lost and late commands, and interrupted calls. None may orphan a lock or release another's."""
+
+import copy
+import itertools
+import signal
+import sys
+import threading
+import types
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import pytest
+from conftest import TIMEOUT, Deployment, Interceptor, send_request, start_acquisition, wait_until
+from google.protobuf.message import Message
+
+import quorate
+from quorate import _coordination_pb2 as coordination
+from quorate._context import Context
+from quorate._link import COORDINATION_SERVICE
+
+Interceptors = dict[str, Interceptor]
+Send = Callable[[], Awaitable[object]]
+
+
+@pytest.fixture
+def client(deployment: Deployment) -> quorate.Client:
+    deployment.start_replica()
+    return deployment.open_client()
+
+
+def lose_next_call(
+    interceptors: Interceptors, method: str, is_executed: bool, is_silent: bool = False
+) -> list[Message]:
+    """Fail the next call of method with an unknown outcome. The result gets its request, to be sent late."""
+    requests: list[Message] = []
+
+    async def lose_call(context: Context, request: Message, send: Send) -> object:
+        del interceptors[method]
+        requests.append(copy.deepcopy(request))
+        if is_executed:
+            await send()
+        if is_silent:
+            await context.sleep_unless_ended()
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    interceptors[method] = lose_call
+    return requests
+
+
+def assert_is_fenced(client: quorate.Client, method: str, request: Message) -> None:
+    with pytest.raises(quorate.RequestError) as refusal:
+        send_request(client, COORDINATION_SERVICE + method, request, coordination.ReleaseResponse)
+    assert refusal.value.reason == "REASON_STALE_EPOCH"
+
+
+def test_uncontended_lock_takes_two_calls(client: quorate.Client, interceptors: Interceptors) -> None:
+    client.acquire_lock("job").close()
+    calls = []
+
+    def record_call(_: Context, request: Message, send: Send) -> Awaitable[object]:
+        calls.append(type(request).__name__)
+        return send()
+
+    methods = ("Acquire", "Release", "RaiseEpoch", "ListContenders", "LeaseGrant", "LeaseRevoke", "Txn", "Range")
+    interceptors.update(dict.fromkeys(methods, record_call))
+    with client.acquire_lock("job"):
+        pass
+    assert calls == ["AcquireRequest", "ReleaseRequest"]
+
+
+@pytest.mark.parametrize("is_executed", [True, False])
+def test_lost_acquire_is_repeated(client: quorate.Client, interceptors: Interceptors, is_executed: bool) -> None:
+    requests = lose_next_call(interceptors, "Acquire", is_executed)
+    with client.acquire_lock("job", TIMEOUT) as lock:
+        assert [(stored.key, stored.create_revision) for stored in client.list_keys("")] == [(lock.key, lock.token)]
+    assert_is_fenced(client, "Acquire", requests[0])
+    assert client.list_keys("") == []
+
+
+@pytest.mark.parametrize("is_executed", [True, False])
+def test_timed_out_acquire_leaves_no_key(client: quorate.Client, interceptors: Interceptors, is_executed: bool) -> None:
+    other = client.acquire_lock("other")
+    requests = lose_next_call(interceptors, "Acquire", is_executed, is_silent=True)
+    with pytest.raises(quorate.DeadlineExceededError):
+        client.acquire_lock("job", 0.5)
+    wait_until(lambda: len(other._contender._lease.contenders) == 1)
+    assert_is_fenced(client, "Acquire", requests[0])
+    assert [stored.key for stored in client.list_keys("")] == [other.key]
+    assert other.commit_operations().succeeded
+
+
+def test_repeated_acquire_queues_behind_later_holder(
+    deployment: Deployment, client: quorate.Client, interceptors: Interceptors
+) -> None:
+    """The first attempt is granted, but its key is deleted before the second."""
+    is_executed = threading.Event()
+    may_continue = threading.Event()
+
+    async def delay_failure(context: Context, _: Message, send: Send) -> object:
+        del interceptors["Acquire"]
+        await send()
+        is_executed.set()
+        while not may_continue.is_set():
+            await context.sleep_unless_ended(0.01)
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    interceptors["Acquire"] = delay_failure
+    waiter = start_acquisition(client, "job", 1)
+    assert is_executed.wait(TIMEOUT)
+    client.run_transaction(quorate.Delete("job/", is_prefix=True))
+    with deployment.open_client().acquire_lock("job", TIMEOUT) as holder:
+        may_continue.set()
+        wait_until(lambda: len(client.list_keys("job/")) == 2)
+        assert not holder.wait_until_ended(0.2)
+        assert not waiter.done()
+    assert waiter.result().token > holder.token
+
+
+@pytest.mark.parametrize("is_executed", [True, False])
+def test_lost_release_frees_only_its_grant(
+    client: quorate.Client, interceptors: Interceptors, is_executed: bool
+) -> None:
+    with client.acquire_lock("job") as first:
+        requests = lose_next_call(interceptors, "Release", is_executed)
+    with client.acquire_lock("job", TIMEOUT) as second:
+        assert second.key == first.key
+        assert_is_fenced(client, "Release", requests[0])
+
+
+def test_lost_release_does_not_hide_lost_lock(client: quorate.Client, interceptors: Interceptors) -> None:
+    lose_next_call(interceptors, "Release", is_executed=True)
+    with pytest.raises((quorate.LockLostError, quorate.LeaseUnconfirmedError)), client.acquire_lock("job") as lock:
+        client.delete_key(lock.key)
+
+
+def test_rejected_release_ends_with_its_lease(client: quorate.Client, interceptors: Interceptors) -> None:
+    async def deny_call(*_: object) -> object:
+        raise quorate.RequestError("PERMISSION_DENIED", "etcdserver: permission denied")
+
+    interceptors["Release"] = deny_call
+    client.acquire_lock("job").close()
+    wait_until(lambda: not client.list_keys(""))
+
+
+def test_late_proclaim_replaces_no_later_value(client: quorate.Client, interceptors: Interceptors) -> None:
+    with client.acquire_leadership("job", "first") as lock:
+        requests = lose_next_call(interceptors, "Proclaim", is_executed=False)
+        with pytest.raises(quorate.OutcomeUnknownError):
+            lock.proclaim_value("second")
+        lock.proclaim_value("third")
+        assert_is_fenced(client, "Proclaim", requests[0])
+        assert [stored.value for stored in client.list_keys("")] == [b"third"]
+
+
+@pytest.mark.parametrize("is_executed", [True, False])
+def test_lost_transfer_is_completed(client: quorate.Client, interceptors: Interceptors, is_executed: bool) -> None:
+    with client.acquire_lock("other"), client.acquire_lock("job") as lock:
+        requests = lose_next_call(interceptors, "Transfer", is_executed)
+        assert [lock.lease_id] == [stored.lease_id for stored in client.list_keys("job/")]
+        assert len(requests) == 1
+    wait_until(lambda: not client.list_keys(""))
+
+
+@pytest.mark.parametrize("is_executed", [True, False])
+def test_close_during_transfer_leaves_no_key(
+    client: quorate.Client, interceptors: Interceptors, is_executed: bool
+) -> None:
+    with client.acquire_lock("other"):
+        lock = client.acquire_lock("job")
+        lock._request_timeout = 0.5
+        lose_next_call(interceptors, "Transfer", is_executed, is_silent=True)
+        with pytest.raises(quorate.DeadlineExceededError):
+            client.put_key("key", "", lock.lease_id)
+        lock.close()
+        wait_until(lambda: not client.list_keys("job/"))
+
+
+def test_sigint_withdraws_waiter(client: quorate.Client) -> None:
+    def interrupt_waiter() -> None:
+        wait_until(lambda: len(client.list_keys("job/")) == 2)
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGINT)
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with client.acquire_lock("job") as holder:
+        threading.Thread(target=interrupt_waiter).start()
+        with pytest.raises(KeyboardInterrupt):
+            client.acquire_lock("job", TIMEOUT)
+        wait_until(lambda: [stored.key for stored in client.list_keys("")] == [holder.key])
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+def run_with_interruption(function: Callable[[], object], line_number: int) -> bool:
+    """Raise KeyboardInterrupt before function executes its line_number-th line. Return False if it has fewer."""
+    numbers = itertools.count(1)
+
+    def trace_line(frame: types.FrameType, event: str, _argument: object) -> Any:
+        # The garbage collector runs code of other modules, and ignores its exceptions.
+        is_in_call = frame.f_globals.get("__package__") in ("quorate", "asyncio")
+        if event == "line" and is_in_call and next(numbers) == line_number:
+            raise KeyboardInterrupt
+        return trace_line
+
+    previous_tracer = sys.gettrace()
+    try:
+        sys.settrace(trace_line)
+        function()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(previous_tracer)
+    return False
+
+
+@pytest.mark.parametrize("method", [quorate.Client.acquire_lock, quorate.Client.try_lock])
+def test_interruption_at_any_line_orphans_no_lock(client: quorate.Client, method: Callable[..., quorate.Lock]) -> None:
+    locks: list[quorate.Lock] = []
+    for line_number in itertools.count(1):
+        if not run_with_interruption(lambda: locks.append(method(client, "job")), line_number):
+            break
+        client.acquire_lock("job", TIMEOUT).close()
+    assert line_number > 20
+    assert [stored.key for stored in client.list_keys("")] == [lock.key for lock in locks]
+
+
+def test_interrupted_close_releases_lock(client: quorate.Client) -> None:
+    # Line 1 is the `try`, before which the call has not begun.
+    for line_number in itertools.count(2):
+        if not run_with_interruption(client.acquire_lock("job", TIMEOUT).close, line_number):
+            break
+    assert line_number > 20
