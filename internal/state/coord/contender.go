@@ -47,8 +47,10 @@ type Contender struct {
 	Token int64
 	Lease int64
 	// State is 0 for FormClientKey.
-	State      kv.ContenderState
-	nameLength int32
+	State        kv.ContenderState
+	nameLength   int32
+	grantedIndex int
+	queue        *queue
 	// previous and next link the contenders of FormCoordination of one name, in no particular order.
 	previous *Contender
 	next     *Contender

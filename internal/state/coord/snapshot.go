@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,14 +18,14 @@ import (
 //
 //	RangeLossRevision | length of the backlog | its names | for each contender that apply grants: key, token, Origin
 type Snapshot struct {
-	contenders        *tree
+	contenders        []*Contender
 	backlog           []string
 	rangeLossRevision int64
 }
 
-// TakeSnapshot takes constant time. The store must have no pending deletion.
+// TakeSnapshot copies one pointer per contender. The store must have no pending deletion.
 func (t *Table) TakeSnapshot() *Snapshot {
-	return &Snapshot{t.byName.Clone(), t.Backlog.names, t.RangeLossRevision}
+	return &Snapshot{slices.Clone(t.granted), t.Backlog.names, t.RangeLossRevision}
 }
 
 // GetHash returns a hash of the backlog and RangeLossRevision, which is 0 without them. It omits the contenders,
@@ -38,13 +39,10 @@ func (s *Snapshot) Encode() []byte {
 	for _, name := range s.backlog {
 		data = protowire.AppendString(data, name)
 	}
-	s.contenders.Ascend(func(contender *Contender) bool {
-		if contender.Form != FormClientKey {
-			data = protowire.AppendBytes(data, contender.Key)
-			data = contender.AppendOrigin(binary.AppendUvarint(data, uint64(contender.Token)))
-		}
-		return true
-	})
+	for _, contender := range s.contenders {
+		data = protowire.AppendBytes(data, contender.Key)
+		data = contender.AppendOrigin(binary.AppendUvarint(data, uint64(contender.Token)))
+	}
 	return data
 }
 
@@ -94,6 +92,7 @@ func (t *Table) Restore(data []byte, records []kv.KeyValue) error {
 	if scanner.IsMalformed {
 		return errors.New("decode contenders: the section is truncated")
 	}
+	contenders := make([]*Contender, len(records))
 	for index := range records {
 		record := &records[index]
 		origin := Origin{Form: FormClientKey}
@@ -103,7 +102,12 @@ func (t *Table) Restore(data []byte, records []kv.KeyValue) error {
 		if origin.Form == 0 {
 			return fmt.Errorf("decode contenders: key %q has a contender state, but no origin", record.Key)
 		}
-		t.Insert(NewContender(record, origin))
+		contenders[index] = NewContender(record, origin)
+	}
+	// In this order, each list is only appended to.
+	slices.SortFunc(contenders, func(left, right *Contender) int { return left.GetPosition().Compare(right.GetPosition()) })
+	for _, contender := range contenders {
+		t.Insert(contender)
 	}
 	return nil
 }

@@ -69,16 +69,21 @@ func BenchmarkApply(b *testing.B) {
 				b.ReportAllocs()
 				for index := 0; b.Loop(); index++ {
 					m.Apply(commands[index%len(commands)], results[index%5])
-					if index%256 == 0 {
-						if compaction := m.BuildCompactionCommand(64 << 20); compaction != nil {
-							m.Apply(compaction, nil)
-						}
-						m.ReclaimMemory()
-					}
+					m.reclaimPeriodically(index)
 				}
 			})
 		}
 	}
+}
+
+func (m *testMachine) reclaimPeriodically(stepIndex int) {
+	if stepIndex%256 != 0 {
+		return
+	}
+	if compaction := m.BuildCompactionCommand(64 << 20); compaction != nil {
+		m.Apply(compaction, nil)
+	}
+	m.ReclaimMemory()
 }
 
 func (m *testMachine) generateCommands(workload string) (commands [][]byte) {

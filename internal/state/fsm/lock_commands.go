@@ -108,13 +108,21 @@ func (m *Machine) checkRenewableLease(leaseID int64, epoch uint64) (*lease.Lease
 	return target, err
 }
 
-// raiseLockState raises each field of the state of target to that of minimum. It follows the checks of a command.
-func (m *Machine) raiseLockState(target *lease.Lease, minimum lease.LockState) lease.LockState {
+// raiseEpoch follows the checks of a command, and returns the epoch of target, which stays if it is above epoch.
+func (m *Machine) raiseEpoch(target *lease.Lease, epoch uint64) uint64 {
 	state := m.leases.GetLockState(target)
-	state.Epoch = max(state.Epoch, minimum.Epoch)
-	state.LossRevision = max(state.LossRevision, minimum.LossRevision)
+	state.Epoch = max(state.Epoch, epoch)
 	m.leases.SetLockState(target, state)
-	return state
+	return state.Epoch
+}
+
+// beginLossRevision gives target a loss revision unless it has one. It starts at revision, the one before the
+// command, because an earlier lease with the same ID may have lost a contender whose client still renews.
+func (m *Machine) beginLossRevision(target *lease.Lease, revision int64) {
+	if state := m.leases.GetLockState(target); state.LossRevision == 0 {
+		state.LossRevision = revision
+		m.leases.SetLockState(target, state)
+	}
 }
 
 // getLossRevision returns the value of coordinationpb.RenewResponse.LossRevision.
@@ -134,8 +142,7 @@ func (m *Machine) applyRaiseEpoch(request *coordinationpb.RaiseEpochRequest) (pr
 	case !m.canWriteLease(target):
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
-	state := m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
-	return &coordinationpb.RaiseEpochResponse{Epoch: state.Epoch}, nil
+	return &coordinationpb.RaiseEpochResponse{Epoch: m.raiseEpoch(target, request.Epoch)}, nil
 }
 
 func (m *Machine) applyAcquire(c *command, request *coordinationpb.AcquireRequest) (proto.Message, error) {
@@ -146,17 +153,18 @@ func (m *Machine) applyAcquire(c *command, request *coordinationpb.AcquireReques
 	if err != nil {
 		return nil, err
 	}
+	previousRevision := m.store.GetRevision()
 	contender, err := m.findOrCreateAcquired(c, request)
 	if err != nil {
 		return nil, err
 	}
+	m.raiseEpoch(target, request.Epoch)
 	response := new(coordinationpb.AcquireResponse)
-	minimum := lease.LockState{Epoch: request.Epoch}
-	if contender != nil {
-		minimum.LossRevision = 1
+	if contender == nil {
+		return response, nil
 	}
-	m.raiseLockState(target, minimum)
-	if contender != nil && m.executor.isResponding {
+	m.beginLossRevision(target, previousRevision)
+	if m.executor.isResponding {
 		record := m.store.GetUncommitted(contender.Key)
 		record.Value = nil
 		response.Contender = describeContender(nil, &record, contender.Form, contender.State)
@@ -171,8 +179,8 @@ func (m *Machine) findOrCreateAcquired(c *command, request *coordinationpb.Acqui
 	if existing != nil && existing.Form == coord.FormCoordination && existing.Lease == request.Lease {
 		return existing, nil
 	}
-	for moved := range m.skipDeleted(m.locks.ScanMoved(request.Name, request.Lease, coord.Position{})) {
-		if moved.Form == coord.FormCoordination {
+	if m.locks.HasMoved() {
+		if moved := m.findMovedAcquired(request.Name, request.Lease); moved != nil {
 			return moved, nil
 		}
 	}
@@ -187,6 +195,16 @@ func (m *Machine) findOrCreateAcquired(c *command, request *coordinationpb.Acqui
 		return nil, nil //nolint:nilnil // The response has no contender.
 	}
 	return m.createContender(&put, origin)
+}
+
+// findMovedAcquired returns a contender of Acquire for name that was moved to leaseID, or nil.
+func (m *Machine) findMovedAcquired(name []byte, leaseID int64) *coord.Contender {
+	for moved := range m.skipDeleted(m.locks.ScanMoved(name, leaseID, coord.Position{})) {
+		if moved.Form == coord.FormCoordination {
+			return moved
+		}
+	}
+	return nil
 }
 
 // isFree reports whether a new contender with origin is granted at once.
@@ -259,7 +277,7 @@ func (m *Machine) applyRelease(request *coordinationpb.ReleaseRequest) (proto.Me
 		return nil, err
 	}
 	if target != nil {
-		m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
+		m.raiseEpoch(target, request.Epoch)
 	}
 	contender, _ := m.findContender(request.Key)
 	if contender == nil || contender.Token != request.Token || (contender.Lease != request.Lease && contender.Lease != 0) {
@@ -312,7 +330,7 @@ func (m *Machine) applyProclaim(request *coordinationpb.ProclaimRequest) (proto.
 	if err := m.rewriteContender(contender, &put); err != nil {
 		return nil, err
 	}
-	m.raiseLockState(target, lease.LockState{Epoch: request.Epoch})
+	m.raiseEpoch(target, request.Epoch)
 	return new(coordinationpb.ProclaimResponse), nil
 }
 
@@ -328,12 +346,13 @@ func (m *Machine) applyTransfer(request *coordinationpb.TransferRequest) (proto.
 	if !isRenewable(destination) {
 		return nil, errLeaseEnded
 	}
+	previousRevision := m.store.GetRevision()
 	put := wire.PutRequest{Key: contender.Key, Lease: request.NewLease, IgnoresValue: true}
 	if err := m.rewriteContender(contender, &put); err != nil {
 		return nil, err
 	}
 	m.recordHolderLease(destination)
-	m.raiseLockState(source, lease.LockState{Epoch: request.Epoch})
-	m.raiseLockState(destination, lease.LockState{LossRevision: 1})
+	m.raiseEpoch(source, request.Epoch)
+	m.beginLossRevision(destination, previousRevision)
 	return new(coordinationpb.TransferResponse), nil
 }

@@ -36,13 +36,12 @@ func (m *Machine) touchIfProtected(key []byte) {
 	if !m.locks.HasAcquired() {
 		return
 	}
-	// A hidden contender only causes an inspection without effect.
-	if contender := m.locks.FindAcquired(key); contender != nil {
+	if contender := m.findAcquired(key); contender != nil {
 		m.touchName(contender.GetName())
 	}
 }
 
-// isDelayedByTryLock reports whether the key NAME delays the grant of the first contender of name, which has form.
+// isDelayedByTryLock reports whether the key NAME delays the grant of the first contender of name, which has origin.
 func (m *Machine) isDelayedByTryLock(name []byte, origin *coord.Origin) bool {
 	return origin.Form == coord.FormCoordination && m.store.GetUncommitted(name).Lease != 0
 }

@@ -19,7 +19,7 @@ var ErrLockInUse = newFailure(coordinationpb.Failure_REASON_LOCK_IN_USE,
 
 // checkTryLock refuses a put that takes a protected name. request has its final value and lease.
 func (m *Machine) checkTryLock(request *wire.PutRequest) error {
-	if request.Lease == 0 || !m.isProtected(request.Key) {
+	if request.Lease == 0 || m.findAcquired(request.Key) == nil {
 		return nil
 	}
 	current := m.store.GetUncommitted(request.Key)
@@ -44,7 +44,7 @@ func isVersion4Guard(request *wire.PutRequest, contender *coord.Contender) bool 
 
 // findUnguardedHolder returns the holder whose absent key NAME put would take, or nil.
 func (m *Machine) findUnguardedHolder(put *wire.PutRequest) *coord.Contender {
-	if put.Lease == 0 || m.locks.FindAcquired(put.Key) == nil || m.store.GetUncommitted(put.Key).Version != 0 {
+	if put.Lease == 0 || m.findAcquired(put.Key) == nil || m.store.GetUncommitted(put.Key).Version != 0 {
 		return nil
 	}
 	if first := m.findFirstContender(put.Key); first.IsAcquiredHolder() && first.Lease != 0 {

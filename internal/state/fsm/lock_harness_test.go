@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
+	"quorate/internal/state/coord"
 	"quorate/internal/testutil"
 )
 
@@ -100,5 +102,79 @@ func (m *testMachine) requireQueue(name, expected string) {
 	actual := formatContenders(m.listContenders(&coordinationpb.ListContendersRequest{Name: []byte(name)}))
 	if actual != expected {
 		m.t.Fatalf("the queue of %q is %q, expected %q", name, actual, expected)
+	}
+}
+
+// buildTryLock returns the transaction that takes the key name with leaseID if it is absent, and reads it otherwise.
+func buildTryLock(name string, leaseID int64) *pb.TxnRequest {
+	request := buildTxn(buildPut(name, leaseID))
+	request.Compare = []*pb.Compare{{Key: []byte(name), Target: pb.Compare_CREATE}}
+	request.Failure = buildTxn(&pb.RangeRequest{Key: []byte(name)}).Success
+	return request
+}
+
+func buildDelete(key, end string) *pb.DeleteRangeRequest {
+	return &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}
+}
+
+func buildBreak(holder *coordinationpb.Contender) *coordinationpb.BreakRequest {
+	return &coordinationpb.BreakRequest{Name: coord.ParseName(holder.Key), Token: holder.Token}
+}
+
+func buildTransfer(contender *coordinationpb.Contender, newLeaseID int64) *coordinationpb.TransferRequest {
+	return &coordinationpb.TransferRequest{
+		Key: contender.Key, Lease: contender.Lease, Epoch: 1, Token: contender.Token, NewLease: newLeaseID,
+	}
+}
+
+func buildProclaim(contender *coordinationpb.Contender, value string) *coordinationpb.ProclaimRequest {
+	return &coordinationpb.ProclaimRequest{
+		Key: contender.Key, Lease: contender.Lease, Epoch: 1, Token: contender.Token, Value: []byte(value),
+	}
+}
+
+func (m *testMachine) breakLock(request *coordinationpb.BreakRequest) *coordinationpb.BreakResponse {
+	m.t.Helper()
+	return decodeResponse[coordinationpb.BreakResponse](m.t, m.applyRequest(request))
+}
+
+func (m *testMachine) readRecord(key string) kv.KeyValue { return m.store.GetUncommitted([]byte(key)) }
+
+func (m *testMachine) requireAbsent(key string) {
+	m.t.Helper()
+	if record := m.readRecord(key); record.Version != 0 {
+		m.t.Fatalf("key %q has the value %q, expected it to be absent", key, record.Value)
+	}
+}
+
+// listEvents returns the events after revision, counting from it, as in "1:put a/1 2:delete a".
+func (m *testMachine) listEvents(revision int64) string {
+	var parts []string
+	includeDeletion := func(_, _ []byte) bool { return true }
+	err := m.store.ReadHistory(revision+1, m.store.GetRevision(), includeDeletion, func(event *kv.Event) bool {
+		operation := map[bool]string{false: "put", true: "delete"}[event.IsDelete]
+		parts = append(parts, fmt.Sprintf("%d:%s %s", event.ModRevision-revision, operation, event.Key))
+		return true
+	})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return strings.Join(parts, " ")
+}
+
+// requireEvents applies request and checks its events, whose revisions count from 1.
+func (m *testMachine) requireEvents(request proto.Message, expected string) {
+	m.t.Helper()
+	revision := m.store.GetRevision()
+	m.applyRequest(request)
+	if actual := m.listEvents(revision); actual != expected {
+		m.t.Fatalf("the events of %v are %q, expected %q", request, actual, expected)
+	}
+}
+
+func requireEqual[Value comparable](t testing.TB, description string, actual, expected Value) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", description, actual, expected)
 	}
 }

@@ -65,12 +65,12 @@ func (m *Machine) findContender(key []byte) (*coord.Contender, kv.KeyValue) {
 	return m.locks.Find(&record), record
 }
 
-// isProtected reports whether name has a contender of Acquire.
-func (m *Machine) isProtected(name []byte) bool {
+// findAcquired returns any contender of Acquire for name, or nil. A name that has one is protected from try-locks.
+func (m *Machine) findAcquired(name []byte) *coord.Contender {
 	for {
 		contender := m.locks.FindAcquired(name)
 		if contender == nil || !m.removeIfDeleted(contender) {
-			return contender != nil
+			return contender
 		}
 	}
 }

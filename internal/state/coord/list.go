@@ -1,0 +1,91 @@
+package coord
+
+import "slices"
+
+// list holds contenders in the order of their positions. Most are appended, and a search reads only the list's own
+// memory unless tokens are equal. A removal leaves its entry in place until half of all entries are removed.
+type list struct {
+	// The first entry is never a removed one.
+	entries      []listEntry
+	removedCount int
+}
+
+type listEntry struct {
+	token     int64
+	contender *Contender
+	isRemoved bool
+}
+
+func (l *list) isEmpty() bool { return len(l.entries) == 0 }
+
+// findIndex returns the index of the first entry that does not precede position, and whether it is at position.
+func (l *list) findIndex(position Position) (index int, isFound bool) {
+	// Apply mostly appends a contender, or removes the first.
+	if l.isEmpty() || l.entries[len(l.entries)-1].token < position.Token {
+		return len(l.entries), false
+	}
+	if order := l.entries[0].compareTo(position); order >= 0 {
+		return 0, order == 0
+	}
+	return slices.BinarySearchFunc(l.entries, position, listEntry.compareTo)
+}
+
+func (e listEntry) compareTo(position Position) int {
+	switch {
+	case e.token < position.Token:
+		return -1
+	case e.token > position.Token:
+		return 1
+	}
+	return e.contender.GetPosition().Compare(position)
+}
+
+// findContender returns the contender at position, or nil.
+func (l *list) findContender(position Position) *Contender {
+	if index, isFound := l.findIndex(position); isFound && !l.entries[index].isRemoved {
+		return l.entries[index].contender
+	}
+	return nil
+}
+
+// findNext returns the first contender that follows after, or nil.
+func (l *list) findNext(after Position) *Contender {
+	index, isFound := l.findIndex(after)
+	if isFound {
+		index++
+	}
+	for _, entry := range l.entries[index:] {
+		if !entry.isRemoved {
+			return entry.contender
+		}
+	}
+	return nil
+}
+
+// insertContender adds contender, which must be absent.
+func (l *list) insertContender(contender *Contender) {
+	entry := listEntry{token: contender.Token, contender: contender}
+	index, isFound := l.findIndex(contender.GetPosition())
+	if isFound {
+		l.entries[index] = entry
+		l.removedCount--
+	} else {
+		l.entries = slices.Insert(l.entries, index, entry)
+	}
+}
+
+// removeContender removes contender, which must be present.
+func (l *list) removeContender(contender *Contender) {
+	index, _ := l.findIndex(contender.GetPosition())
+	l.entries[index].isRemoved = true
+	l.removedCount++
+	for !l.isEmpty() && l.entries[0].isRemoved {
+		l.entries[0] = listEntry{}
+		l.entries = l.entries[1:]
+		l.removedCount--
+	}
+	if 2*l.removedCount > len(l.entries) {
+		l.entries = slices.Clone(slices.DeleteFunc(l.entries, func(entry listEntry) bool { return entry.isRemoved }))
+		l.removedCount = 0
+	}
+}

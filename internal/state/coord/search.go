@@ -1,0 +1,157 @@
+package coord
+
+import (
+	"bytes"
+	"iter"
+
+	"quorate/internal/kv"
+)
+
+// Find returns the contender of which record is a version, or nil.
+func (t *Table) Find(record *kv.KeyValue) *Contender {
+	if owner := t.queues[string(ParseName(record.Key))]; owner != nil {
+		return owner.findContender(Position{record.CreateRevision, record.Key})
+	}
+	return nil
+}
+
+// FindFirst returns the oldest contender of name, or nil.
+func (t *Table) FindFirst(name []byte) *Contender {
+	if owner := t.queues[string(name)]; owner != nil {
+		return owner.entries[0].contender
+	}
+	return nil
+}
+
+// FindAcquired returns any contender of FormCoordination for name, or nil.
+func (t *Table) FindAcquired(name []byte) *Contender {
+	if owner := t.queues[string(name)]; owner != nil {
+		return owner.acquired
+	}
+	return nil
+}
+
+// HasMoved reports whether ScanMoved can yield a contender.
+func (t *Table) HasMoved() bool { return t.moved.Len() > 0 }
+
+// FindFirstMarked returns the contender with the earliest BreakDeadline, or nil.
+func (t *Table) FindFirstMarked() *Contender {
+	first, _ := t.marked.Min()
+	return first
+}
+
+// scanFrom yields the result of findNext for after, and then for each yielded contender.
+// It searches anew each time, so the body of a loop over any scan of this file may modify the table.
+func scanFrom(after Position, findNext func(Position) *Contender) iter.Seq[*Contender] {
+	return func(yield func(*Contender) bool) {
+		contender := findNext(after)
+		for contender != nil && yield(contender) {
+			contender = findNext(contender.GetPosition())
+		}
+	}
+}
+
+// ScanQueue yields the contenders of name that follow after, in the order of their grants.
+func (t *Table) ScanQueue(name []byte, after Position) iter.Seq[*Contender] {
+	return scanFrom(after, func(previous Position) *Contender {
+		if owner := t.queues[string(name)]; owner != nil {
+			return owner.findNext(previous)
+		}
+		return nil
+	})
+}
+
+// ScanLease yields the contenders of leaseID that follow after, in the order of their tokens.
+func (t *Table) ScanLease(leaseID int64, after Position) iter.Seq[*Contender] {
+	return scanFrom(after, func(previous Position) *Contender {
+		if contenders := t.byLease[leaseID]; contenders != nil {
+			return contenders.findNext(previous)
+		}
+		return nil
+	})
+}
+
+// ScanMoved yields the contenders of leaseID for name that follow after, except for the key of FormatKey.
+// The key of after must be nil, or start with name.
+func (t *Table) ScanMoved(name []byte, leaseID int64, after Position) iter.Seq[*Contender] {
+	return scanFrom(after, func(previous Position) (next *Contender) {
+		probe := &Contender{Key: previous.Key, Token: previous.Token, Lease: leaseID, nameLength: int32(len(name))}
+		if probe.Key == nil {
+			probe.Key = name
+		}
+		t.moved.AscendGreaterOrEqual(probe, func(candidate *Contender) bool {
+			if candidate.Lease != leaseID || !bytes.Equal(candidate.GetName(), name) {
+				return false
+			}
+			if candidate.GetPosition().Compare(previous) > 0 {
+				next = candidate
+			}
+			return next == nil
+		})
+		return next
+	})
+}
+
+// ScanNames yields the contenders of all names in a range in etcd's convention, whose end is not empty.
+func (t *Table) ScanNames(start, end []byte) iter.Seq[*Contender] {
+	return func(yield func(*Contender) bool) {
+		name, isFound := t.findNameFrom(string(start))
+		for isFound && (kv.IsUnbounded(end) || name < string(end)) {
+			for contender := range t.ScanQueue([]byte(name), Position{}) {
+				if !yield(contender) {
+					return
+				}
+			}
+			name, isFound = t.findNameFrom(name + "\x00")
+		}
+	}
+}
+
+// findNameFrom returns the lowest name that is not below start.
+func (t *Table) findNameFrom(start string) (name string, isFound bool) {
+	t.names.AscendGreaterOrEqual(start, func(first string) bool {
+		name = first
+		isFound = true
+		return false
+	})
+	return name, isFound
+}
+
+// VisitAll is an iterator over all queues, in the order of their names. visit must not modify the table.
+func (t *Table) VisitAll(visit func(*Contender) bool) {
+	t.names.Ascend(func(name string) bool {
+		for _, entry := range t.queues[name].entries {
+			if !entry.isRemoved && !visit(entry.contender) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// ListPrefixNames returns the names with contenders that are proper prefixes of bound, longest first. Only such a
+// name can have some of its keys, NAME and those under NAME/, on each side of bound.
+func (t *Table) ListPrefixNames(bound []byte) (names [][]byte) {
+	text := string(bound)
+	// Each step finds the highest name up to a prefix. No name between the two is a prefix of bound.
+	for length := len(text) - 1; length >= 0; {
+		nextLength := -1
+		t.names.DescendLessOrEqual(text[:length], func(name string) bool {
+			nextLength = countCommonBytes(name, text[:length])
+			if nextLength == len(name) {
+				names = append(names, []byte(name))
+				nextLength--
+			}
+			return false
+		})
+		length = nextLength
+	}
+	return names
+}
+
+func countCommonBytes(left, right string) (byteCount int) {
+	for byteCount < min(len(left), len(right)) && left[byteCount] == right[byteCount] {
+		byteCount++
+	}
+	return byteCount
+}
