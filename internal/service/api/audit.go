@@ -107,11 +107,16 @@ func (b *Backend) logLargeDelete(info rpc.CallInfo, connectionHost string, resul
 
 // logAppliedDelete logs a delete that another replica serves, or whose call has failed. The serving replica may never learn that it committed.
 func (b *Backend) logAppliedDelete(userName string, revision int64, summary *fsm.DeleteSummary) {
-	logger := b.options.Logger.With("action", "kv.delete", "user", truncateText(userName))
+	logDeleteSummary(b.newApplyLogger("kv.delete", userName), revision, summary)
+}
+
+// newApplyLogger returns the audit logger for a command that this replica applies but does not answer.
+func (b *Backend) newApplyLogger(action, userName string) *slog.Logger {
+	logger := b.options.Logger.With("action", action, "user", truncateText(userName))
 	if b.machine.IsReplaying {
 		logger = logger.With("replayed", true)
 	}
-	logDeleteSummary(slog.New(auditHandler{logger.Handler()}), revision, summary)
+	return slog.New(auditHandler{logger.Handler()})
 }
 
 func logDeleteSummary(logger *slog.Logger, revision int64, summary *fsm.DeleteSummary) {

@@ -109,6 +109,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}
 	backend.machine.ObserveLargeDeletes(backend.logAppliedDelete)
+	backend.machine.ObserveBreaks(backend.logAppliedBreak)
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
 	return backend
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -90,6 +91,8 @@ func evaluateListing(query *fsm.Query, options *fsm.QueryOptions, message []byte
 	return query.ReadContenders(options, &request)
 }
 
+const breakAction = "lock.break"
+
 // commandAudit logs the outcome of a command. It is nil for the commands that are not audited.
 type commandAudit func(result *fsm.Result)
 
@@ -106,12 +109,27 @@ func (b *Backend) beginCommandAudit(info rpc.CallInfo, connection rpc.CallInfo, 
 	}
 	var request coordinationpb.BreakRequest
 	_ = proto.Unmarshal(write.Request, &request) // checkCommand has validated it.
-	logOutcome := b.beginCallAudit(info, connection.GetRemoteHost(), "lock.break",
-		slog.String("lock", truncateText(request.Name)), slog.Int64("token", request.Token),
-		slog.Bool("immediately", request.Immediately), slog.Bool("force", request.Force))
+	logOutcome := b.beginCallAudit(info, connection.GetRemoteHost(), breakAction, describeBreak(&request)...)
 	return func(result *fsm.Result) {
 		var response coordinationpb.BreakResponse
 		err := cmp.Or(convertError(result.Err), proto.Unmarshal(result.Response, &response))
-		logOutcome(err, slog.Bool("wasHeld", response.Holder != nil), slog.Int64("revision", result.Revision))
+		logOutcome(err, describeBreakResult(response.Holder != nil, result.Revision)...)
 	}
+}
+
+// logAppliedBreak is logAppliedDelete for a Break.
+func (b *Backend) logAppliedBreak(userName string, revision int64, request *coordinationpb.BreakRequest) {
+	details := append(describeBreak(request), describeBreakResult(true, revision)...)
+	b.newApplyLogger(breakAction, userName).LogAttrs(context.Background(), slog.LevelInfo, "audit", details...)
+}
+
+func describeBreak(request *coordinationpb.BreakRequest) []slog.Attr {
+	return []slog.Attr{
+		slog.String("lock", truncateText(request.Name)), slog.Int64("token", request.Token),
+		slog.Bool("immediately", request.Immediately), slog.Bool("force", request.Force),
+	}
+}
+
+func describeBreakResult(wasHeld bool, revision int64) []slog.Attr {
+	return []slog.Attr{slog.Bool("wasHeld", wasHeld), slog.Int64("revision", revision)}
 }

@@ -54,6 +54,7 @@ func (m *Machine) applyBreak(request *coordinationpb.BreakRequest) (proto.Messag
 		m.leases.SetFlag(target, lease.FlagUnrenewable)
 		deadline = target.Deadline
 	}
+	m.appliedBreak = request
 	notice := max(deadline-m.GetLogTime(), 0).Round(time.Millisecond)
 	return &coordinationpb.BreakResponse{Holder: holder, NoticeMilliseconds: notice.Milliseconds()}, nil
 }

@@ -103,6 +103,7 @@ type Machine struct {
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
 	IsReplaying         bool
 	largeDeleteObserver LargeDeleteObserver
+	breakReporter
 
 	// replayTime is the part of GetReplayTime that does not follow from totalCost.
 	replayTime time.Duration
@@ -239,6 +240,9 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 			}
 			if receiveResult == nil && m.executor.deletions.isLarge() {
 				m.reportLargeDelete(c)
+			}
+			if m.appliedBreak != nil {
+				m.reportBreak(c, receiveResult != nil)
 			}
 			if c.hasUnchargedWork() {
 				endCost = 0
