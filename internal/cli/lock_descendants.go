@@ -2,8 +2,8 @@ package cli
 
 import (
 	"errors"
-	"maps"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -23,19 +23,25 @@ type descendantSet struct {
 	earlierChildIDs []int
 	// processes holds the result of the latest scan, so that the next one reads only new processes.
 	processes map[int]processRecord
-	// groupIDs outlast their known members: a scan can miss every process of a chain in which each starts the next and exits.
-	groupIDs map[int]struct{}
+	// groupMemberIDs has a descendant from the latest scan for each group that holds no other process. A group is never remembered
+	// beyond that: only a member keeps an unrelated group from taking its ID.
+	groupMemberIDs map[int]int
+	// reapMutex keeps the root's children from being reaped during a scan and its signals. A chain in which each process starts
+	// the next and exits thus leaves a zombie in its group.
+	reapMutex sync.Mutex
 }
 
 type processRecord struct {
 	isDescendant bool
 	groupID      int
+	// startTime is in clock ticks.
+	startTime uint64
 	// inode is that of processEntry, or 0 for a process that /proc has not listed.
 	inode uint64
 }
 
 func newDescendantSet(rootID int, minStartTime uint64) *descendantSet {
-	return &descendantSet{rootID: rootID, minStartTime: minStartTime, groupIDs: map[int]struct{}{}}
+	return &descendantSet{rootID: rootID, minStartTime: minStartTime}
 }
 
 func (d *descendantSet) scanProcesses() {
@@ -60,40 +66,52 @@ func (d *descendantSet) scanProcesses() {
 		for processID, stat := range newStats {
 			if parent, isKnown := records[stat.PPID]; isKnown || stat.PPID == 0 || stat.PPID == d.rootID {
 				isDescendant := (parent.isDescendant || stat.PPID == d.rootID) && stat.Starttime >= d.minStartTime
-				records[processID] = processRecord{isDescendant: isDescendant, groupID: stat.PGRP, inode: newInodes[processID]}
+				records[processID] = processRecord{
+					isDescendant: isDescendant, groupID: stat.PGRP, startTime: stat.Starttime, inode: newInodes[processID],
+				}
 				delete(newStats, processID)
 			}
 		}
-	}
-	// Under hidepid, unrelated processes never get a record. One that has the ID of a known group proves that the group has ended.
-	for processID := range newStats {
-		delete(d.groupIDs, processID)
 	}
 	d.processes = records
 	d.updateGroups()
 }
 
 func (d *descendantSet) updateGroups() {
+	d.groupMemberIDs = map[int]int{}
 	for processID, record := range d.processes {
 		if !record.isDescendant {
 			continue
 		}
-		if groupID, err := syscall.Getpgid(processID); err == nil {
-			record.groupID = groupID
-			d.processes[processID] = record
+		groupID, err := syscall.Getpgid(processID)
+		if err != nil {
+			continue
 		}
+		record.groupID = groupID
+		d.processes[processID] = record
 		// To kill, the group IDs 0 and 1 mean the caller's group and every process.
-		if record.groupID > 1 {
-			d.groupIDs[record.groupID] = struct{}{}
+		if groupID > 1 {
+			d.groupMemberIDs[groupID] = processID
 		}
 	}
 	for _, record := range d.processes {
 		if !record.isDescendant {
-			delete(d.groupIDs, record.groupID)
+			delete(d.groupMemberIDs, record.groupID)
 		}
 	}
-	delete(d.groupIDs, syscall.Getpgrp())
-	maps.DeleteFunc(d.groupIDs, func(groupID int, _ struct{}) bool { return isGroupEmpty(groupID) })
+	delete(d.groupMemberIDs, syscall.Getpgrp())
+}
+
+// isInScannedGroup reports whether processID still names the process of the latest scan, in the same group.
+func (d *descendantSet) isInScannedGroup(processID int) bool {
+	record := d.processes[processID]
+	if record.inode == 0 {
+		// A hidden process is a child of the root, so its ID is not reused before it is reaped.
+		groupID, err := syscall.Getpgid(processID)
+		return err == nil && groupID == record.groupID
+	}
+	stat, err := readProcessStat(processID)
+	return err == nil && stat.Starttime == record.startTime && stat.PGRP == record.groupID
 }
 
 func isGroupEmpty(groupID int) bool { return errors.Is(syscall.Kill(-groupID, 0), syscall.ESRCH) }
@@ -101,22 +119,28 @@ func isGroupEmpty(groupID int) bool { return errors.Is(syscall.Kill(-groupID, 0)
 // sendSignals sends each of signalNumbers once to every descendant, and reports whether there was one.
 // A signal to a group is atomic with respect to fork.
 func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescendants bool) {
+	d.reapMutex.Lock()
+	defer d.reapMutex.Unlock()
 	d.scanProcesses()
-	var targetIDs []int
-	for groupID := range d.groupIDs {
-		targetIDs = append(targetIDs, -groupID)
-	}
+	signaledGroupIDs := map[int]bool{}
 	for processID, record := range d.processes {
-		if _, isInGroup := d.groupIDs[record.groupID]; record.isDescendant && !isInGroup && record.groupID != syscall.Getpgrp() {
-			targetIDs = append(targetIDs, processID)
+		if !record.isDescendant || record.groupID == syscall.Getpgrp() {
+			continue
 		}
-	}
-	for _, signalNumber := range signalNumbers {
-		for _, targetID := range targetIDs {
+		hasDescendants = true
+		if signaledGroupIDs[record.groupID] || !d.isInScannedGroup(processID) {
+			continue
+		}
+		targetID := processID
+		if _, isOwnGroup := d.groupMemberIDs[record.groupID]; isOwnGroup {
+			signaledGroupIDs[record.groupID] = true
+			targetID = -record.groupID
+		}
+		for _, signalNumber := range signalNumbers {
 			_ = syscall.Kill(targetID, signalNumber)
 		}
 	}
-	return len(targetIDs) > 0
+	return hasDescendants
 }
 
 // isSignalDenied reports whether a descendant in the latest scan belongs to another user.
@@ -146,7 +170,7 @@ func (b groupBindings) bindGroup(groupID int) error {
 		}
 		b[groupID] = pipeEnds
 	}
-	// The owner of an existing pipe can be an earlier group with the same ID.
+	// The owner is the group that has the ID now, and never a later one. That of an existing pipe can be an earlier one.
 	for _, pipeEnd := range pipeEnds {
 		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
 			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {
@@ -167,24 +191,30 @@ func (b groupBindings) unbindGroup(groupID int) {
 }
 
 // bindDescendants binds the groups that descendants have created, as `timeout` and `setsid` do.
-// It unbinds those that have ended, whose IDs an unrelated group may have taken during the previous call.
+// A group stays bound until it is empty, because its pipe cannot signal another group with its ID.
 func (b groupBindings) bindDescendants(descendants *descendantSet) {
+	descendants.reapMutex.Lock()
+	defer descendants.reapMutex.Unlock()
 	descendants.scanProcesses()
-	retainedIDs := maps.Clone(descendants.groupIDs)
-	// A group stays bound if an unrelated process joins it.
-	for _, record := range descendants.processes {
-		if record.isDescendant {
-			retainedIDs[record.groupID] = struct{}{}
-		}
-	}
 	for groupID := range b {
-		if _, isRetained := retainedIDs[groupID]; !isRetained {
+		if isGroupEmpty(groupID) {
 			b.unbindGroup(groupID)
 		}
 	}
-	for groupID := range descendants.groupIDs {
+	b.bindScannedGroups(descendants)
+}
+
+// bindScannedGroups checks each group's member after the binding, because the group may have ended since the scan, and its ID be reused.
+func (b groupBindings) bindScannedGroups(descendants *descendantSet) {
+	for groupID, memberID := range descendants.groupMemberIDs {
+		if !descendants.isInScannedGroup(memberID) {
+			continue
+		}
 		// The group may have ended.
 		_ = b.bindGroup(groupID)
+		if _, isBound := b[groupID]; isBound && !descendants.isInScannedGroup(memberID) {
+			b.unbindGroup(groupID)
+		}
 	}
 }
 
@@ -193,16 +223,21 @@ func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0,
 
 // reapChildren returns a channel that receives each stop and the end of childID, and is closed when this process has no descendant.
 // Unless continuesAfterChild, it is closed at the end of childID, and no further child is reaped.
-func reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStatus {
+func (d *descendantSet) reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStatus {
 	statuses := make(chan syscall.WaitStatus, 1)
 	go func() {
 		defer close(statuses)
 		for childID != 0 || continuesAfterChild {
+			// Wait4 reports the same error.
+			_ = unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
 			var waitStatus syscall.WaitStatus
-			switch processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED, nil); {
+			d.reapMutex.Lock()
+			processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED|syscall.WNOHANG, nil)
+			d.reapMutex.Unlock()
+			switch {
 			case errors.Is(err, syscall.ECHILD):
 				return
-			case processID == childID:
+			case processID > 0 && processID == childID:
 				statuses <- waitStatus
 				if !waitStatus.Stopped() {
 					// A later process can have the same ID.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"math"
 	"os"
 	"os/exec"
 	"syscall"
@@ -10,14 +9,21 @@ import (
 	"quorate/internal/testutil"
 )
 
-// A pipe gets an unrelated owner if a group's ID is reused between a scan and bindGroup.
-func TestScanUnbindsUnrelatedGroup(t *testing.T) {
+// The scan has seen an earlier process, whose ID and group ID an unrelated process has taken before the binding.
+func TestGroupWithReusedIDIsNotBound(t *testing.T) {
 	unrelated := exec.CommandContext(t.Context(), "sleep", "90")
 	unrelated.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	testutil.RequireNoError(t, unrelated.Start())
 	bindings := groupBindings{}
-	testutil.RequireNoError(t, bindings.bindGroup(unrelated.Process.Pid))
-	bindings.bindDescendants(newDescendantSet(os.Getpid(), math.MaxUint64))
+	descendants := newDescendantSet(os.Getpid(), 0)
+	descendants.scanProcesses()
+	record := descendants.processes[unrelated.Process.Pid]
+	if descendants.groupMemberIDs[record.groupID] != unrelated.Process.Pid {
+		t.Fatalf("the groups are %v, expected that of process %d", descendants.groupMemberIDs, unrelated.Process.Pid)
+	}
+	record.startTime--
+	descendants.processes[unrelated.Process.Pid] = record
+	bindings.bindScannedGroups(descendants)
 	for _, pipeEnds := range bindings {
 		_, _ = syscall.Close(pipeEnds[0]), syscall.Close(pipeEnds[1])
 	}

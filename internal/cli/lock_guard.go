@@ -84,7 +84,6 @@ func runGuard(command *cobra.Command, arguments []string) error {
 	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	g.retainer.lockDescription = description
-	g.descendants.groupIDs[g.commandID] = struct{}{}
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
@@ -104,7 +103,7 @@ type guard struct {
 func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode exitCodeError) {
 	killLimiter := newKillLimiter()
 	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
-	for statuses := reapChildren(g.commandID, true); ; {
+	for statuses := g.descendants.reapChildren(g.commandID, true); ; {
 		select {
 		case next, isOpen := <-schedules:
 			// The zero schedule follows the death of `lock`.
@@ -113,7 +112,7 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 			}
 		case status, isOpen := <-statuses:
 			if !isOpen {
-				// No descendant remains, so a pipe could only kill a group with a reused ID.
+				// No descendant remains, so a pipe could only kill an unrelated process that has joined its group.
 				for groupID := range g.bindings {
 					g.bindings.unbindGroup(groupID)
 				}
@@ -130,7 +129,7 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 		}
 		now, hasExited := clock.ReadBootTime(), graceEndTime != math.MaxInt64
 		if hasExited && !hasChildren() {
-			// statuses is about to be closed, and a signal could only reach a group with a reused ID.
+			// statuses is about to be closed.
 			continue
 		}
 		if !isTerminated && (now >= schedule.TerminateTime || hasExited) {

@@ -91,8 +91,8 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 // waitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
 func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError, err error) {
 	defer s.job.reclaimTerminal()
-	statuses, reports := reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
+	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	hasGuardEnded, isFinished := false, false
 	for interrupted, lost := ctx.Done(), s.holder.Context().Done(); !isFinished || !hasGuardEnded; {
 		s.sendSchedule()

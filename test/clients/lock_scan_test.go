@@ -64,9 +64,8 @@ func TestLockCommandSparesLeaderlessGroupWithReusedID(t *testing.T) {
 	checkLeaderlessGroupSurvives(t, "true")
 }
 
-// A process that outlives the command makes the guard signal all groups that it remembers.
-func TestKnownIssueLockCommandSignalsLeaderlessGroupWithReusedID(t *testing.T) {
-	testutil.ExpectFailure(t)
+// A process that outlives the command makes the guard signal the command's groups.
+func TestLockCommandSparesLeaderlessGroupWhileItSignalsDescendants(t *testing.T) {
 	t.Parallel()
 	checkLeaderlessGroupSurvives(t, "sleep 90 &")
 }
