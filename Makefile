@@ -45,9 +45,10 @@ test: bin/etcd bin/etcdctl bin/etcdutl
 	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
 	go test -p 1 ./internal/bench ./test/overload
 
-# The simulator. For a long run: make test-sim SEEDS=100000
+# The model of locks, and the simulator. For a long run: make test-sim SEEDS=100000
 SEEDS ?= 2000
 test-sim:
+	go test -timeout 20m ./test/lockmodel
 	go test -timeout 0 ./test/sim -seeds $(SEEDS)
 
 # Real processes under faults; needs root. For a long run: make test-fault FAULT_FLAGS='-run Random -duration 1h -timeout 0'
