@@ -89,7 +89,7 @@ linters:
       - std-error-handling
     rules:
       # Tests, the load generator and the command line are not part of a replica's decisions.
-      - path: (_test\.go$|^test/|^tools/|^cmd/|^internal/(platform/clock|cli|bench|testutil)/)
+      - path: (_test\.go$|^test/|^tools/|^cmd/|^internal/(platform/clock|cli|supervisor|bench|testutil)/)
         linters: [forbidigo]
       - path-except: ^internal/(raft|state)/
         linters: [forbidigo]

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/supervisor"
 )
-
-// signalExitCodeBase plus a signal's number is the exit code of a process that the signal ended, as in a shell.
-const signalExitCodeBase = 128
 
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -57,7 +56,7 @@ func newLockCommand() *cobra.Command {
 
 // runUnderGuard runs commandLine as the child of a guard process. All its descendants end before the lock is released or can expire.
 func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Lock, commandLine []string) error {
-	ctx, stopSignals := signal.NotifyContext(command.Context(), listTerminationSignals()...)
+	ctx, stopSignals := signal.NotifyContext(command.Context(), supervisor.ListTerminationSignals()...)
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
 	context.AfterFunc(ctx, stopSignals)
@@ -67,20 +66,35 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	} else if err != nil {
 		return fmt.Errorf("command not started: %w", err)
 	}
-	supervisor, err := startSupervisor(holder, o.buildLibraryConfig(o.ttl), environment, commandLine)
+	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), environment, commandLine)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
-	defer supervisor.schedulePipe.Close()
-	exitCode, err := supervisor.waitForCommand(ctx)
+	exitCode, err := job.WaitForCommand(ctx)
 	if err != nil {
 		return reportFailure(command, exitLockLost, "lock lost, but %v", err)
 	}
-	if cause := supervisor.getLossCause(); cause != nil {
+	if cause := job.GetLossCause(); cause != nil {
 		return reportFailure(command, exitLockLost, "lock lost, command stopped: %v", cause)
 	}
 	if err := o.confirmTenure(ctx, holder); err != nil {
-		return reportFailure(command, exitLockLost, "lock lost or not confirmed after the command exited with %d: %v", int(exitCode), err)
+		return reportFailure(command, exitLockLost, "lock lost or not confirmed after the command exited with %d: %v", exitCode, err)
 	}
-	return exitCode
+	return exitCodeError(exitCode)
+}
+
+func newLockGuardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                supervisor.GuardCommandName + " SCHEDULE_DESCRIPTOR REPORT_DESCRIPTOR COMMAND...",
+		Hidden:             true,
+		DisableFlagParsing: true,
+		Args:               cobra.MinimumNArgs(3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			exitCode, err := supervisor.RunGuard(arguments)
+			if errors.Is(err, supervisor.ErrNotStarted) {
+				return reportFailure(command, exitCommandNotFound, "%v", err)
+			}
+			return cmp.Or[error](err, exitCodeError(exitCode))
+		},
+	}
 }

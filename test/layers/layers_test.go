@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"replica"},
 	{"service"},
 	{"server", "proxy"},
-	{"cli", "bench", "launcher"},
+	{"cli", "supervisor", "bench", "launcher"},
 }
 
 // pureImports matches the packages outside this module that deterministic code may use. The gRPC and etcd

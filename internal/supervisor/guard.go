@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"bufio"
@@ -16,14 +16,14 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
 )
 
 const (
-	guardCommandName  = "lock-guard"
+	// GuardCommandName is the subcommand of this program that must call RunGuard.
+	GuardCommandName  = "lock-guard"
 	guardPollInterval = 20 * time.Millisecond
 	// groupBindInterval is how often the guard looks for new process groups of the command.
 	groupBindInterval = 200 * time.Millisecond
@@ -49,17 +49,14 @@ type guardReport struct {
 	IsFinished bool
 }
 
-// newLockGuardCommand returns the parent process of the command of `lock`. It ends all the command's
-// descendants on schedule even if `lock` is stopped, and at once if `lock` is killed.
-func newLockGuardCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: guardCommandName + " SCHEDULE_DESCRIPTOR REPORT_DESCRIPTOR COMMAND...", Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(3), RunE: runGuard,
-	}
-}
+// ErrNotStarted means that the guard could not execute the command.
+var ErrNotStarted = errors.New("command not started")
 
-func runGuard(command *cobra.Command, arguments []string) error {
+// RunGuard is the parent process of the command of `lock`, and returns its exit code. It ends all the command's descendants on
+// schedule even if `lock` is stopped, and at once if `lock` is killed. arguments are two descriptors and the command line.
+func RunGuard(arguments []string) (exitCode int, err error) {
 	// `lock` decides what a signal means. A handler, unlike an ignored signal, is not inherited.
-	signal.Notify(make(chan os.Signal, 1), listTerminationSignals()...)
+	signal.Notify(make(chan os.Signal, 1), ListTerminationSignals()...)
 	schedulePipe, scheduleErr := openInheritedPipe(arguments[0])
 	reportPipe, reportErr := openInheritedPipe(arguments[1])
 	var description lockDescription
@@ -68,26 +65,26 @@ func runGuard(command *cobra.Command, arguments []string) error {
 	descriptionLine, descriptionErr := scheduleReader.ReadBytes('\n')
 	if err := errors.Join(scheduleErr, reportErr, descriptionErr, json.Unmarshal(descriptionLine, &description),
 		binary.Read(scheduleReader, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
-		return fmt.Errorf("start the guard of `quorate lock`: %w", err)
+		return 0, fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
 	// Either process may have been paused since `lock` confirmed the lock.
 	if clock.ReadBootTime() >= schedule.TerminateTime {
 		writeMessage(reportPipe, guardReport{IsOverdue: schedule.TerminateTime != 0})
 		writeMessage(reportPipe, guardReport{IsFinished: true})
-		return exitCodeError(signalExitCodeBase + syscall.SIGTERM)
+		return signalExitCodeBase + int(syscall.SIGTERM), nil
 	}
 	child := exec.Command(arguments[2], arguments[3:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: schedule.IsForeground, Ctty: syscall.Stdin}
 	if err := child.Start(); err != nil {
-		return reportFailure(command, exitCommandNotFound, "%v", err)
+		return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	g.retainer.lockDescription = description
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
-		return fmt.Errorf("bind the command's process group to its guard: %w", err)
+		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
-	return g.enforceSchedules(schedule, readMessages[guardSchedule](scheduleReader))
+	return g.enforceSchedules(schedule, readMessages[guardSchedule](scheduleReader)), nil
 }
 
 type guard struct {
@@ -100,7 +97,7 @@ type guard struct {
 }
 
 // enforceSchedules returns the command's exit code when it has no descendant left.
-func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode exitCodeError) {
+func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode int) {
 	killLimiter := newKillLimiter()
 	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
 	for statuses := g.descendants.reapChildren(g.commandID, true); ; {
@@ -193,7 +190,7 @@ func readMessages[Message any](pipe io.Reader) <-chan Message {
 	return messages
 }
 
-// listTerminationSignals omits the signals that are ignored, as SIGHUP is under nohup.
-func listTerminationSignals() []os.Signal {
+// ListTerminationSignals omits the signals that are ignored, as SIGHUP is under nohup.
+func ListTerminationSignals() []os.Signal {
 	return slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM}, signal.Ignored)
 }

@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"errors"
@@ -7,11 +7,7 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
-
-// reservedDescriptorCount is how many descriptors the pipes of groupBindings leave for scans and for the connections of lockRetainer.
-const reservedDescriptorCount = 64
 
 // descendantSet follows the descendants of a subreaper, and the process groups that hold no other process.
 // Its methods ignore errors, because processes exit while they run.
@@ -151,120 +147,4 @@ func (d *descendantSet) isSignalDenied() bool {
 		}
 	}
 	return false
-}
-
-// groupBindings holds a pipe for each process group that gets SIGKILL from the kernel when this process ends,
-// for the case that `lock` and its guard are killed together. Closing one end of a pipe signals the owner of the other.
-type groupBindings map[int][2]int
-
-func (b groupBindings) bindGroup(groupID int) error {
-	pipeEnds, isBound := b[groupID]
-	if !isBound {
-		var limit unix.Rlimit
-		if err := errors.Join(unix.Getrlimit(unix.RLIMIT_NOFILE, &limit), unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC)); err != nil {
-			return err
-		}
-		// The kernel assigns the lowest free descriptors.
-		if len(b) > 0 && uint64(pipeEnds[1])+reservedDescriptorCount >= limit.Cur {
-			return errors.Join(unix.EMFILE, unix.Close(pipeEnds[0]), unix.Close(pipeEnds[1]))
-		}
-		b[groupID] = pipeEnds
-	}
-	// The owner is the group that has the ID now, and never a later one. That of an existing pipe can be an earlier one.
-	for _, pipeEnd := range pipeEnds {
-		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
-			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// unbindGroup closes the pipe of groupID without a signal.
-func (b groupBindings) unbindGroup(groupID int) {
-	for _, pipeEnd := range b[groupID] {
-		_, _ = unix.FcntlInt(uintptr(pipeEnd), unix.F_SETFL, 0)
-	}
-	_, _ = syscall.Close(b[groupID][0]), syscall.Close(b[groupID][1])
-	delete(b, groupID)
-}
-
-// bindDescendants binds the groups that descendants have created, as `timeout` and `setsid` do.
-// A group stays bound until it is empty, because its pipe cannot signal another group with its ID.
-func (b groupBindings) bindDescendants(descendants *descendantSet) {
-	descendants.reapMutex.Lock()
-	defer descendants.reapMutex.Unlock()
-	descendants.scanProcesses()
-	for groupID := range b {
-		if isGroupEmpty(groupID) {
-			b.unbindGroup(groupID)
-		}
-	}
-	b.bindScannedGroups(descendants)
-}
-
-// bindScannedGroups checks each group's member after the binding, because the group may have ended since the scan, and its ID be reused.
-func (b groupBindings) bindScannedGroups(descendants *descendantSet) {
-	for groupID, memberID := range descendants.groupMemberIDs {
-		if !descendants.isInScannedGroup(memberID) {
-			continue
-		}
-		// The group may have ended.
-		_ = b.bindGroup(groupID)
-		if _, isBound := b[groupID]; isBound && !descendants.isInScannedGroup(memberID) {
-			b.unbindGroup(groupID)
-		}
-	}
-}
-
-// adoptOrphans keeps every descendant of this process a descendant when its parent exits.
-func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
-
-// reapChildren returns a channel that receives each stop and the end of childID, and is closed when this process has no descendant.
-// Unless continuesAfterChild, it is closed at the end of childID, and no further child is reaped.
-func (d *descendantSet) reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStatus {
-	statuses := make(chan syscall.WaitStatus, 1)
-	go func() {
-		defer close(statuses)
-		for childID != 0 || continuesAfterChild {
-			// Wait4 reports the same error.
-			_ = unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
-			var waitStatus syscall.WaitStatus
-			d.reapMutex.Lock()
-			processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED|syscall.WNOHANG, nil)
-			d.reapMutex.Unlock()
-			switch {
-			case errors.Is(err, syscall.ECHILD):
-				return
-			case processID > 0 && processID == childID:
-				statuses <- waitStatus
-				if !waitStatus.Stopped() {
-					// A later process can have the same ID.
-					childID = 0
-				}
-			}
-		}
-	}()
-	return statuses
-}
-
-// hasChildren neither blocks nor reaps. A subreaper without children has no descendant.
-func hasChildren() bool {
-	return !errors.Is(unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
-}
-
-// reapExitedChildren does not block.
-func reapExitedChildren() {
-	for processID := 1; processID > 0; {
-		processID, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
-	}
-}
-
-// getExitCode returns what a shell reports for a process that has ended with waitStatus.
-func getExitCode(waitStatus syscall.WaitStatus) exitCodeError {
-	if waitStatus.Signaled() {
-		return exitCodeError(signalExitCodeBase + waitStatus.Signal())
-	}
-	return exitCodeError(waitStatus.ExitStatus())
 }

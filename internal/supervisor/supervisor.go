@@ -1,4 +1,7 @@
-package cli
+// Package supervisor runs the command of `quorate lock`, and ends all its processes before the lock can pass on.
+//
+// The command's parent is a guard process. The guard and the Supervisor each keep the schedule if the other is stopped or killed.
+package supervisor
 
 import (
 	"cmp"
@@ -24,8 +27,8 @@ const killTimeout = 10 * time.Second
 
 var errUnkillable = errors.New("a process of the command cannot be killed")
 
-// supervisor is the side of `lock` in its exchange with the guard. It does the guard's work if that is stopped or killed.
-type supervisor struct {
+// Supervisor is the side of `lock` in its exchange with the guard. It does the guard's work if that is stopped or killed.
+type Supervisor struct {
 	holder   *client.Lock
 	job      *jobControl
 	schedule guardSchedule
@@ -44,9 +47,9 @@ type supervisor struct {
 	isInterrupted bool
 }
 
-// startSupervisor starts commandLine as the child of a guard process.
-func startSupervisor(holder *client.Lock, config client.Config, environment, commandLine []string) (*supervisor, error) {
-	s := &supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid())}
+// Start starts commandLine as the child of a guard process.
+func Start(holder *client.Lock, config client.Config, environment, commandLine []string) (*Supervisor, error) {
+	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid())}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
 	s.retainer.lockDescription = lockDescription{
 		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
@@ -58,7 +61,7 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 		return nil, err
 	}
 	s.schedulePipe, s.reportPipe = schedulePipe, reportPipe
-	arguments := []string{os.Args[0], guardCommandName}
+	arguments := []string{os.Args[0], GuardCommandName}
 	for _, guardEnd := range []*os.File{scheduleEnd, reportEnd} {
 		// The copy is inherited. ExtraFiles would replace descriptor 3, which the caller may have opened for the command.
 		descriptor, err := syscall.Dup(int(guardEnd.Fd()))
@@ -88,8 +91,9 @@ func startSupervisor(holder *client.Lock, config client.Config, environment, com
 	return s, err
 }
 
-// waitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
-func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError, err error) {
+// WaitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
+func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
+	defer s.schedulePipe.Close()
 	defer s.job.reclaimTerminal()
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
@@ -132,13 +136,13 @@ func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError
 			s.retainer.checkDescendants(descendants, s.schedule)
 		}
 		if !isFinished && s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout && !s.retainer.isRenewing.Load() {
-			return 0, fmt.Errorf("%w: %w", errUnkillable, s.getLossCause())
+			return 0, fmt.Errorf("%w: %w", errUnkillable, s.GetLossCause())
 		}
 	}
 	return exitCode, nil
 }
 
-func (s *supervisor) sendSchedule() {
+func (s *Supervisor) sendSchedule() {
 	// The last tenth of the TTL covers NTP's largest slew, 1/12.
 	if !s.isLost {
 		s.schedule.KillTime = clock.ReadBootTime() + s.holder.GetRemainingTTL() - s.holder.GetTTL()/10
@@ -149,7 +153,7 @@ func (s *supervisor) sendSchedule() {
 	writeMessage(s.schedulePipe, s.schedule)
 }
 
-func (s *supervisor) handleReport(report guardReport) {
+func (s *Supervisor) handleReport(report guardReport) {
 	switch {
 	case report.IsOverdue:
 		s.markLost()
@@ -158,15 +162,15 @@ func (s *supervisor) handleReport(report guardReport) {
 	}
 }
 
-func (s *supervisor) markLost() {
+func (s *Supervisor) markLost() {
 	if !s.isLost {
 		s.isLost, s.lossTime = true, clock.ReadBootTime()
 		s.schedule.KillTime = min(s.schedule.KillTime, s.lossTime+s.schedule.GracePeriod)
 	}
 }
 
-// getLossCause returns why the command had to stop, or nil.
-func (s *supervisor) getLossCause() error {
+// GetLossCause returns why the command had to stop, or nil.
+func (s *Supervisor) GetLossCause() error {
 	// Err checks the deadline again, because this process may have been paused while the command ran.
 	if ctx := s.holder.Context(); ctx.Err() != nil || s.isLost {
 		// A renewal can arrive just after the guard has acted.

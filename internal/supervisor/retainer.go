@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"context"
@@ -15,6 +15,8 @@ import (
 	"quorate/client"
 	"quorate/internal/platform/clock"
 )
+
+const retryInterval = 100 * time.Millisecond
 
 // lockDescription is what a process needs to renew the lease of a lock. `lock` sends it to its guard as one line of JSON.
 type lockDescription struct {
