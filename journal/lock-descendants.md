@@ -55,4 +55,22 @@ The pipe stayed armed, because it was dropped only when its group was empty.
 
 A group without a visible leader is still taken for the ended one, and gets the signals for the remaining descendants. Its members look like those of a descendant's group whose parent is hidden, and sparing those would allow two holders.
 
-**Tests.** `TestScanUnbindsUnrelatedGroup`, `TestLockCommandSparesLeaderlessGroupWithReusedID`. `TestKnownIssueLockCommandSignalsLeaderlessGroupWithReusedID` showed the rest in 7 of 10 runs.
+**Tests.** `TestLockCommandSparesLeaderlessGroupWithReusedID`. The test of the remaining case failed in 7 of 10 runs.
+
+## No group is remembered
+
+All of these kills had one cause: the guard remembered group IDs between scans, because a scan can miss every process of a chain in which each starts the next and exits. Only the kernel's own references pin an ID.
+
+**Fix.** The guard now reaps no child during a scan and its signals, as `lock` already did, so such a chain leaves a zombie in its group. A group is signaled only if the same scan found a descendant in it, whose start time and group are read again just before the signal.
+A pipe's owner is a reference to the group itself, not its number, so a pipe stays armed until its group is empty, and its member is checked again after each binding.
+
+What is left is the time between two system calls, in which the group would have to end and its ID be reused. `pidfd_send_signal` could close that for groups from Linux 6.9 on; I did not add a second path for it.
+
+**Tests.** `TestLockCommandSparesLeaderlessGroupWhileItSignalsDescendants` was the known issue. `TestGroupWithReusedIDIsNotBound` replaces `TestScanUnbindsUnrelatedGroup`, which required a later scan to undo a wrong binding.
+
+## A PID namespace
+
+`--pid-namespace` makes the guard process 1, and its SIGKILL step is then its own exit. That closes both cases of "What remains". It is not the default even for root: commands that signal a daemon by its PID file, read `ps` or mount a file system would break.
+Without the flag no fix exists, by the table above, so the two tests that show it are now listed among the guarantees' limits.
+
+**Tests.** `TestPIDNamespaceEndsAllProcesses`, `TestPIDNamespaceKeepsExitCodeAndDropsCapabilities`, `TestJobControlInPIDNamespace`.

@@ -37,6 +37,8 @@ func newLockCommand() *cobra.Command {
 	}
 	options := addHolderFlags(command)
 	breakRequest := addBreakFlags(command)
+	hasPIDNamespace := command.Flags().Bool("pid-namespace", false,
+		"run COMMAND in a PID namespace, so that the kernel ends all its processes even if this command and its guard are killed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
 			return options.breakLock(command, arguments[0], breakRequest)
@@ -48,14 +50,14 @@ func newLockCommand() *cobra.Command {
 			return reportFailure(command, exitCommandNotFound, "%v", err)
 		}
 		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
-			return options.runUnderGuard(command, holder, arguments[1:])
+			return options.runUnderGuard(command, holder, supervisor.Command{Arguments: arguments[1:], HasPIDNamespace: *hasPIDNamespace})
 		})
 	}
 	return command
 }
 
-// runUnderGuard runs commandLine as the child of a guard process. All its descendants end before the lock is released or can expire.
-func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Lock, commandLine []string) error {
+// runUnderGuard runs program as the child of a guard process. All its descendants end before the lock is released or can expire.
+func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Lock, program supervisor.Command) error {
 	ctx, stopSignals := signal.NotifyContext(command.Context(), supervisor.ListTerminationSignals()...)
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
@@ -66,7 +68,8 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	} else if err != nil {
 		return fmt.Errorf("command not started: %w", err)
 	}
-	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), environment, commandLine)
+	program.Environment = environment
+	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), program)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}

@@ -67,6 +67,11 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 		binary.Read(scheduleReader, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return 0, fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
+	if isNamespaceInit() {
+		if err := prepareNamespace(); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
+		}
+	}
 	// Either process may have been paused since `lock` confirmed the lock.
 	if clock.ReadBootTime() >= schedule.TerminateTime {
 		writeMessage(reportPipe, guardReport{IsOverdue: schedule.TerminateTime != 0})
@@ -138,7 +143,15 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 				g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
 			}
 		}
-		if now >= min(schedule.KillTime, graceEndTime) {
+		isKillDue := now >= min(schedule.KillTime, graceEndTime)
+		if isKillDue && isNamespaceInit() {
+			// The end of this process kills all others, also those that it may not signal.
+			if !hasExited {
+				return signalExitCodeBase + int(syscall.SIGKILL)
+			}
+			return exitCode
+		}
+		if isKillDue {
 			killLimiter.Do(func() { g.descendants.sendSignals(syscall.SIGKILL) })
 		} else if now >= bindTime {
 			g.bindings.bindDescendants(g.descendants)

@@ -37,6 +37,7 @@ type Supervisor struct {
 	// earlierChildIDs are the children that precede the guard.
 	earlierChildIDs []int
 	guardID         int
+	hasPIDNamespace bool
 	// guardStartTime is in clock ticks.
 	guardStartTime           uint64
 	schedulePipe, reportPipe *os.File
@@ -47,9 +48,17 @@ type Supervisor struct {
 	isInterrupted bool
 }
 
-// Start starts commandLine as the child of a guard process.
-func Start(holder *client.Lock, config client.Config, environment, commandLine []string) (*Supervisor, error) {
-	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid())}
+// Command describes the program that runs under a lock.
+type Command struct {
+	Arguments, Environment []string
+	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
+	// other process and, unless it is root, cannot use sudo. Turn it on for a command that needs neither (journal/lock-descendants.md).
+	HasPIDNamespace bool
+}
+
+// Start starts command as the child of a guard process. config lets either process renew the lease of holder.
+func Start(holder *client.Lock, config client.Config, command Command) (*Supervisor, error) {
+	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
 	s.retainer.lockDescription = lockDescription{
 		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
@@ -73,12 +82,17 @@ func Start(holder *client.Lock, config client.Config, environment, commandLine [
 	}
 	guard := &exec.Cmd{
 		// An upgrade may have replaced the file of os.Executable.
-		Path: "/proc/self/exe", Args: append(arguments, commandLine...),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Env: environment,
+		Path: "/proc/self/exe", Args: append(arguments, command.Arguments...),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Env: command.Environment,
 		// A shell stops or kills the whole group of a job.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
-	if err := guard.Start(); err != nil {
+	if command.HasPIDNamespace {
+		requestNamespace(guard.SysProcAttr)
+	}
+	if err := guard.Start(); err != nil && command.HasPIDNamespace {
+		return nil, fmt.Errorf("create a PID namespace, which needs CAP_SYS_ADMIN for root and user namespaces for others: %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	s.guardID = guard.Process.Pid
@@ -158,8 +172,17 @@ func (s *Supervisor) handleReport(report guardReport) {
 	case report.IsOverdue:
 		s.markLost()
 	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted:
-		s.job.handleStop(int(report.CommandID), syscall.Signal(report.StopSignal))
+		if commandID, err := s.findCommandID(report); err == nil {
+			s.job.handleStop(commandID, syscall.Signal(report.StopSignal))
+		}
 	}
+}
+
+func (s *Supervisor) findCommandID(report guardReport) (int, error) {
+	if s.hasPIDNamespace {
+		return findChildByInnerID(s.guardID, int(report.CommandID))
+	}
+	return int(report.CommandID), nil
 }
 
 func (s *Supervisor) markLost() {

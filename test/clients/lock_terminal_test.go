@@ -54,8 +54,12 @@ func (terminal testTerminal) waitForLog(expected string) {
 
 func TestLockCommandStopsAndContinuesWithItsCommand(t *testing.T) {
 	t.Parallel()
+	checkJobControl(t, "")
+}
+
+func checkJobControl(t *testing.T, flags string) {
 	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
-		`"$0" lock job -- sh -c 'echo started; read line; echo "$line"' >> "$1"; echo "code $?" >> "$1"; fg; echo "code $?" >> "$1"`)
+		`"$0" lock job `+flags+` -- sh -c 'echo started; read line; echo "$line"' >> "$1"; echo "code $?" >> "$1"; fg; echo "code $?" >> "$1"`)
 	terminal.waitForLog("started")
 	terminal.writeInput("\x1a")
 	terminal.waitForLog(fmt.Sprintf("started\ncode %d", 128+syscall.SIGTSTP))
