@@ -21,7 +21,7 @@ import (
 )
 
 // releasedVersion is the newest cluster version that has been released. Its digests never change.
-const releasedVersion = fsm.Version3
+const releasedVersion = fsm.Version4
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")
 

@@ -22,7 +22,7 @@ import (
 )
 
 func TestResumedLeaderOfEarlierReleaseKeepsElection(t *testing.T) {
-	runForEachRelease(t, checkResumedLeader)
+	runForEachRelease(t, releases, checkResumedLeader)
 }
 
 func checkResumedLeader(t *testing.T, previous release) {
@@ -80,7 +80,6 @@ func startLockCall(t *testing.T, ctx context.Context, client *clientv3.Client) <
 func TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore(t *testing.T) {
 	t.Parallel()
 	c, ctx := releases[2].startCluster(t, cluster.Options{ReplicaCount: 1}), t.Context()
-	upgradeReplicas(c.Replicas...)
 	client := c.NewClient()
 	lateLeaseID := testutil.RequireResult(client.Grant(ctx, 3600))(t).ID
 	lateKey := fmt.Sprintf("job/%x", lateLeaseID)
@@ -90,6 +89,8 @@ func TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore(t *testing.T) 
 	cluster.WaitForKeyCount(t, client, "job/", 3)
 	earlierKeys := testutil.RequireResult(client.Get(ctx, "job/", clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))(t).Kvs
 	testutil.RequireResult(client.Put(ctx, lateKey, "", clientv3.WithLease(lateLeaseID)))(t)
+	restartAll(c, nil)
+	client = c.NewClient()
 	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
 	waitForVersion(t, c, fsm.NewestVersion)
 
@@ -107,10 +108,10 @@ func TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore(t *testing.T) 
 	testutil.RequireNoError(t, <-results)
 }
 
-func TestProxyOfVersion3WithdrawsWaiterAfterTokenRevocation(t *testing.T) {
+func TestProxyOfPreviousReleaseWithdrawsWaiterAfterTokenRevocation(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	c.ProxyCommandPrefix = releases[2].getCommandPrefix(t)
+	c.ProxyCommandPrefix = previousRelease.getCommandPrefix(t)
 	client, proxyClient, ctx := c.NewClient(), c.StartProxy().NewClient(), testutil.NewContext(t)
 	testutil.RequireNoError(t, <-startLockCall(t, ctx, client))
 	testutil.RequireResult(client.UserAdd(ctx, "root", "root"))(t)
@@ -131,23 +132,3 @@ func TestProxyOfVersion3WithdrawsWaiterAfterTokenRevocation(t *testing.T) {
 	cluster.WaitForKeyCount(t, root, "job/", 1)
 }
 
-// Such a proxy withdraws a key with a transaction that any client may send.
-func TestKnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	c.ProxyCommandPrefix = releases[2].getCommandPrefix(t)
-	client, locks := c.NewClient(), v3lockpb.NewLockClient(c.StartProxy().NewClient().ActiveConnection())
-	testutil.RequireNoError(t, <-startLockCall(t, t.Context(), client))
-	session := testutil.RequireResult(concurrency.NewSession(client))(t)
-	defer session.Close()
-	go func() { _ = concurrency.NewMutex(session, "job").Lock(t.Context()) }()
-	cluster.WaitForKeyCount(t, client, "job/", 2)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, _ = locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(session.Lease())})
-	time.Sleep(2 * time.Second)
-	if keyCount := testutil.RequireResult(client.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Count; keyCount != 2 {
-		t.Errorf("the queue has %d keys, expected 2", keyCount)
-	}
-}

@@ -18,7 +18,7 @@ func TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit(t *testing.T) {
 	rand.Read(value)
 	// The peak depends on how full the last WAL segment is. One holds about 330 of these puts.
 	for putCount := 900; putCount < 1230; putCount += 80 {
-		c := releases[2].startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}})
+		c := previousRelease.startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}})
 		replica, client := c.Replicas[0], c.NewClient()
 		for index := range putCount {
 			testutil.RequireResult(client.Put(t.Context(), fmt.Sprint(index%keyCount), string(value)))(t)

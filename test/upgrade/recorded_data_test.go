@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"flag"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -40,19 +42,24 @@ func newUserClient(t *testing.T, c *cluster.Cluster, user string, endpoints ...s
 	return client
 }
 
-// describeState summarizes the keys, leases and permissions that a client sees.
+// describeState summarizes the keys, leases and permissions that a client sees, without the locks.
 func describeState(t *testing.T, c *cluster.Cluster, readOptions ...clientv3.OpOption) string {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
 	keys, digest := testutil.RequireResult(root.Get(ctx, "", append(readOptions, clientv3.WithPrefix())...))(t), sha256.New()
+	keys.Kvs = slices.DeleteFunc(keys.Kvs, func(stored *mvccpb.KeyValue) bool {
+		return bytes.HasPrefix(stored.Key, []byte(recordedLockPrefix))
+	})
 	for _, stored := range keys.Kvs {
 		fmt.Fprintf(digest, "%d %d %d %d %d %d\n", stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Version, stored.Lease)
 	}
-	lines := []string{fmt.Sprintf("%d keys with digest %x", keys.Count, digest.Sum(nil))}
+	lines := []string{fmt.Sprintf("%d keys with digest %x", len(keys.Kvs), digest.Sum(nil))}
 	leases := testutil.RequireResult(root.Leases(ctx))(t).Leases
 	slices.SortFunc(leases, func(left, right clientv3.LeaseStatus) int { return cmp.Compare(left.ID, right.ID) })
 	for _, lease := range leases {
 		info := testutil.RequireResult(root.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys()))(t)
-		lines = append(lines, fmt.Sprintf("lease %x has TTL %d and %d keys", info.ID, info.GrantedTTL, len(info.Keys)))
+		if info.GrantedTTL != recordedLockTTLSeconds {
+			lines = append(lines, fmt.Sprintf("lease %x has TTL %d and %d keys", info.ID, info.GrantedTTL, len(info.Keys)))
+		}
 	}
 	alice := newUserClient(t, c, "alice")
 	for _, key := range []string{"kept/", "large/"} {
@@ -84,7 +91,7 @@ func describeHistory(t *testing.T, c *cluster.Cluster) string {
 	return fmt.Sprintf("%d events through revision %d with digest %x\n", eventCount, revision, digest.Sum(nil))
 }
 
-func TestRecordedDataOpensWhole(t *testing.T) { runForEachRelease(t, checkRecordedData) }
+func TestRecordedDataOpensWhole(t *testing.T) { runForEachRelease(t, releases, checkRecordedData) }
 
 func checkRecordedData(t *testing.T, previous release) {
 	if *shouldRecord {
@@ -102,11 +109,15 @@ func checkRecordedData(t *testing.T, previous release) {
 			// The second start replays the same entries, followed by the one that raises the version.
 			for range 2 {
 				c.StartAll()
-				if actual, expected := describeState(t, c)+describeHistory(t, c), readExpected(recorded[0]); actual != expected {
+				if actual, expected := describeState(t, c)+describeHistory(t, c)+describeLocks(t, c), readExpected(recorded[0]); actual != expected {
 					t.Fatalf("state is\n%sexpected\n%s", actual, expected)
 				}
 				testutil.RequireResult(c.RunQuorate("upgrade", "finalize", "--user", "root:root-password"))(t)
 				c.Replicas[0].Stop()
+			}
+			if previous.version >= fsm.Version4 {
+				c.StartAll()
+				checkRecordedLocks(t, c)
 			}
 		})
 	}
@@ -121,6 +132,9 @@ func checkRecordedData(t *testing.T, previous release) {
 			if expected := readExpected(name); !strings.HasPrefix(expected, actual) {
 				t.Fatalf("state is\n%sexpected, besides the history\n%s", actual, expected)
 			}
+			if previous.version >= fsm.Version4 {
+				checkRestoredLocks(t, c)
+			}
 		})
 	}
 }
@@ -129,19 +143,19 @@ func recordArchive(t *testing.T, previous release) {
 	directory := t.TempDir()
 	for _, recorded := range recordedDirectories {
 		c := previous.startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", recorded[1]}})
-		writeRecordedState(t, c, previous.version)
+		writeRecordedState(t, c, previous)
 		c.Replicas[0].Kill()
 		path := filepath.Join(directory, recorded[0])
 		testutil.RequireNoError(t, os.Rename(c.Replicas[0].CopyDisk(), path))
 		c.StartAll()
-		testutil.RequireNoError(t, os.WriteFile(path+".txt", []byte(describeState(t, c)+describeHistory(t, c)), 0o600))
-		testutil.RequireResult(c.RunQuorate("snapshot", "save", filepath.Join(directory, "backup"), "--user", "root:root-password"))(t)
+		testutil.RequireNoError(t, os.WriteFile(path+".txt", []byte(describeState(t, c)+describeHistory(t, c)+describeLocks(t, c)), 0o600))
+		testutil.RequireResult(previous.runQuorate(t, c, "snapshot", "save", filepath.Join(directory, "backup"), "--user", "root:root-password"))(t)
 	}
 	testutil.RequireNoError(t, exec.Command("tar", "--owner=0", "--group=0", "-czf", previous.getArchivePath(), "-C", directory, ".").Run())
 }
 
 // writeRecordedState writes auth, live leases and a mass expiry during puts, and ends with a pending large delete.
-func writeRecordedState(t *testing.T, c *cluster.Cluster, version fsm.Version) {
+func writeRecordedState(t *testing.T, c *cluster.Cluster, previous release) {
 	const tenYears, expiringLeaseCount = 10 * 365 * 24 * 3600, 2000
 	for _, command := range []string{
 		"user add root:root-password", "user grant-role root root", "user add alice:alice-password", "role add reader",
@@ -152,13 +166,16 @@ func writeRecordedState(t *testing.T, c *cluster.Cluster, version fsm.Version) {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
 	withLease := clientv3.WithLease(testutil.RequireResult(root.Grant(ctx, tenYears))(t).ID)
 	testutil.RequireResult(root.Grant(ctx, tenYears+1))(t)
-	if version >= fsm.Version2 {
+	if previous.version >= fsm.Version2 {
 		writeVersion2Formats(t, newUserClient(t, c, "root", c.StartProxy().ClientAddress))
 	}
-	if version >= fsm.Version3 {
+	if previous.version >= fsm.Version3 {
 		for _, command := range []string{"quota set kept/ 1MiB", "revoke certificate " + strings.Repeat("ab", 32), "revoke tokens"} {
-			testutil.RequireResult(c.RunQuorate(append(strings.Fields(command), "--user", "root:root-password")...))(t)
+			testutil.RequireResult(previous.runQuorate(t, c, append(strings.Fields(command), "--user", "root:root-password")...))(t)
 		}
+	}
+	if previous.version >= fsm.Version4 {
+		writeRecordedLocks(t, c)
 	}
 	for batch := range 80 {
 		var puts []clientv3.Op

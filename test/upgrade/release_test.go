@@ -16,16 +16,27 @@ import (
 	"quorate/test/cluster"
 )
 
-// release is a published commit, and the newest cluster version that it supports.
+// release is a version of Quorate, and the newest cluster version that it supports.
 type release struct {
-	commit  string
+	name    string
 	version fsm.Version
-	// buildBinary builds from git history, and returns the binary's path.
-	buildBinary func() (string, error)
+	// buildPrograms returns a directory with the binary quorate. From release 0.4 it also has lockworker and python/.
+	buildPrograms func() (string, error)
 }
 
 var (
-	releases       = []release{newRelease("237f258", fsm.Version1), newRelease("5c152d4", fsm.Version2), newRelease("0f4185e", fsm.Version3)}
+	// olderReleases cannot run beside this one, but their data must open.
+	olderReleases = []release{
+		newRelease("0.1", "237f258", fsm.Version1),
+		newRelease("0.2", "5c152d4", fsm.Version2),
+		newRelease("0.3", "0f4185e", fsm.Version3),
+	}
+	previousRelease = newRelease("0.4", "1a5c2a9d", fsm.Version4)
+	releases        = append(olderReleases, previousRelease)
+	// currentRelease is the working tree.
+	currentRelease = release{"0.5", fsm.NewestVersion, buildOnce("0.5",
+		`go build -buildvcs=false -o "$0" ../../cmd/quorate ./testdata/lockworker && ln -s "$PWD/../../python" "$0"`)}
+
 	buildDirectory = filepath.Join(os.TempDir(), "quorate-releases-"+rand.Text())
 )
 
@@ -34,30 +45,45 @@ func TestMain(m *testing.M) {
 	os.RemoveAll(buildDirectory)
 }
 
-func newRelease(commit string, version fsm.Version) release {
-	return release{commit, version, sync.OnceValues(func() (string, error) {
-		const script = `mkdir -p "$1" && git -C ../.. archive "$0" | tar -x -C "$1" && go -C "$1" build -buildvcs=false ./cmd/quorate`
-		directory := filepath.Join(buildDirectory, commit)
-		if output, err := exec.Command("sh", "-c", script, commit, directory).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %w\n%s", commit, err, output)
-		}
-		return filepath.Join(directory, "quorate"), nil
-	})}
+// newRelease builds from the git history, which a shallow clone lacks.
+func newRelease(name, commit string, version fsm.Version) release {
+	script := `git -C ../.. archive ` + commit + ` | tar -x -C "$0" && go -C "$0" build -buildvcs=false ./cmd/quorate`
+	if version >= fsm.Version4 {
+		script += ` && cp -r testdata/lockworker "$0/cmd" && go -C "$0" build -buildvcs=false ./cmd/lockworker`
+	}
+	return release{name, version, buildOnce(name, script)}
 }
 
-func runForEachRelease(t *testing.T, run func(*testing.T, release)) {
+// buildOnce returns a release.buildPrograms that runs script with the output directory as $0.
+func buildOnce(name, script string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		outputDirectory := filepath.Join(buildDirectory, name)
+		output, err := exec.Command("sh", "-c", `mkdir -p "$0" && `+script, outputDirectory).CombinedOutput()
+		if err != nil {
+			return "", fmt.Errorf("build release %s: %w\n%s", name, err, output)
+		}
+		return outputDirectory, nil
+	})
+}
+
+func runForEachRelease(t *testing.T, selected []release, run func(*testing.T, release)) {
 	t.Parallel()
-	for _, previous := range releases {
-		t.Run(previous.commit, func(t *testing.T) {
+	for _, earlier := range selected {
+		t.Run(earlier.name, func(t *testing.T) {
 			t.Parallel()
-			run(t, previous)
+			run(t, earlier)
 		})
 	}
 }
 
+// getPath returns the path of a file of buildPrograms.
+func (r release) getPath(t *testing.T, name string) string {
+	return filepath.Join(testutil.RequireResult(r.buildPrograms())(t), name)
+}
+
 // getCommandPrefix returns the Process.CommandPrefix that runs the release instead of the test binary.
 func (r release) getCommandPrefix(t *testing.T) []string {
-	return []string{"sh", "-c", `shift; exec "$0" "$@"`, testutil.RequireResult(r.buildBinary())(t)}
+	return []string{"sh", "-c", `shift; exec "$0" "$@"`, r.getPath(t, "quorate")}
 }
 
 func (r release) startCluster(t *testing.T, options cluster.Options) *cluster.Cluster {
@@ -65,6 +91,29 @@ func (r release) startCluster(t *testing.T, options cluster.Options) *cluster.Cl
 	c := cluster.Start(t, options)
 	c.ProxyCommandPrefix = r.getCommandPrefix(t)
 	return c
+}
+
+// runQuorate is Cluster.RunQuorate with the release's own command.
+func (r release) runQuorate(t *testing.T, c *cluster.Cluster, arguments ...string) ([]byte, error) {
+	arguments = append(arguments, c.BuildClientFlags(c.GetEndpoints()...)...)
+	output, err := cluster.BuildCommand(testutil.NewContext(t), r.getCommandPrefix(t), arguments...).CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("release %s: %q: %w: %s", r.name, arguments, err, output)
+	}
+	return output, nil
+}
+
+// restartAll stops all replicas, and then starts them with commandPrefix, which is nil for this release.
+func restartAll(c *cluster.Cluster, commandPrefix []string) {
+	stopAll(c, commandPrefix)
+	c.StartAll()
+}
+
+func stopAll(c *cluster.Cluster, nextCommandPrefix []string) {
+	for _, replica := range c.Replicas {
+		replica.Kill()
+		replica.CommandPrefix = nextCommandPrefix
+	}
 }
 
 // waitForVersion waits until `quorate status` shows every member healthy and at the expected cluster version.

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -23,6 +24,7 @@ type loadedCluster struct {
 	*cluster.Cluster
 	t        *testing.T
 	recorder *audit.Recorder
+	journals []*lockJournal
 }
 
 // waitForWrites starts the stopped replicas and waits until each has acknowledged more writes.
@@ -70,72 +72,143 @@ func (c *loadedCluster) requireFinalizeFails(expectedText string) {
 	}
 }
 
-func (c *loadedCluster) requireVersion3CommandsFail() {
+// requireCoordinationFails checks the error of the new calls before the upgrade is finalized.
+func (c *loadedCluster) requireCoordinationFails(addresses ...string) {
 	c.t.Helper()
-	for _, commandLine := range []string{"quota set a/ 1MiB", "revoke tokens", "revoke certificate " + strings.Repeat("ab", 32)} {
-		if _, err := c.RunQuorate(strings.Fields(commandLine)...); err == nil || !strings.Contains(err.Error(), "quorate upgrade finalize") {
-			c.t.Errorf("%s returned %v, expected a refusal until the upgrade is finalized", commandLine, err)
+	for _, address := range addresses {
+		client, ctx := c.NewClient(address), testutil.NewContext(c.t)
+		request := &coordinationpb.AcquireRequest{Name: []byte("early"), Epoch: 1}
+		request.Lease = int64(testutil.RequireResult(client.Grant(ctx, 60))(c.t).ID)
+		_, err := coordinationpb.NewCoordinationClient(client.ActiveConnection()).Acquire(ctx, request)
+		reason := coordinationpb.GetFailure(err).GetReason()
+		if reason != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED || !strings.Contains(err.Error(), "upgrade finalize") {
+			c.t.Errorf("Acquire at %s returned %v, expected a refusal that names `upgrade finalize`", address, err)
 		}
 	}
 }
 
-func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
+// startProxyPair starts a host proxy behind a rack proxy, and returns both. A nil prefix selects this release.
+func (c *loadedCluster) startProxyPair(rackPrefix, hostPrefix []string) (rack, host *cluster.Endpoint) {
+	c.ProxyCommandPrefix = rackPrefix
+	rack = c.StartProxy()
+	c.ProxyCommandPrefix = hostPrefix
+	return rack, c.StartProxyTo([]string{rack.ClientAddress})
+}
 
-func checkRollingUpgrade(t *testing.T, previous release) {
-	previousPrefix := previous.getCommandPrefix(t)
-	c := &loadedCluster{t: t, Cluster: previous.startCluster(t, cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}})}
-	first, second, third := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-	// Proxies are upgraded last, from the top. The first release has one tier.
-	proxy := c.StartProxy()
-	proxies := []*cluster.Endpoint{proxy}
-	if previous.version >= fsm.Version2 {
-		proxy = c.StartProxyTo([]string{proxy.ClientAddress})
-		proxies = append(proxies, proxy)
+// startLockWorkers starts one lock for each of workerKinds. All workers of the previous release
+// and of etcd's API contend for each, through different elements of paths.
+func (c *loadedCluster) startLockWorkers(paths [][]string) {
+	const ttlSeconds = 40
+	files := testutil.RequireResult(c.Certificates.IssueClient("worker"))(c.t)
+	environment := []string{"QUORATE_CACERT=" + files.TrustedCA, "QUORATE_CERT=" + files.Certificate, "QUORATE_KEY=" + files.Key}
+	for lockIndex, holderKind := range workerKinds {
+		journal := newLockJournal(c.t, "upgrade/"+string(holderKind), ttlSeconds, environment...)
+		c.journals = append(c.journals, journal)
+		getPath := func() []string { return paths[(lockIndex+len(journal.workerNames))%len(paths)] }
+		for _, kind := range workerKinds {
+			journal.startWorker(previousRelease, kind, getPath()...)
+		}
+		journal.startEtcdWorker("mutex", c.NewClient(getPath()...), lockWithStockMutex)
+		journal.startEtcdWorker("service", c.NewClient(getPath()...), lockWithService)
 	}
+}
+
+// waitForProgress waits for more writes through every endpoint, and for a grant to every worker.
+func (c *loadedCluster) waitForProgress(proxyAddresses []string) {
+	c.t.Helper()
+	c.waitForWrites()
+	c.waitForWritesTo(proxyAddresses...)
+	for _, journal := range c.journals {
+		journal.waitForAllWorkers()
+	}
+}
+
+// finalizeWhileLocksAreHeld finalizes while one worker of each kind holds a lock, and all others wait for it.
+// It then adds the workers of this release, which must queue behind them.
+func (c *loadedCluster) finalizeWhileLocksAreHeld(paths [][]string) {
+	c.t.Helper()
+	var releaseFuncs []func()
+	for index, journal := range c.journals {
+		releaseFuncs = append(releaseFuncs, journal.holdLock(previousRelease.getWorkerName(workerKinds[index])))
+		c.waitForContenders(journal)
+	}
+	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(c.t)
+	waitForVersion(c.t, c.Cluster, fsm.NewestVersion)
+	for lockIndex, journal := range c.journals {
+		for index, kind := range workerKinds {
+			journal.startWorker(currentRelease, kind, paths[(lockIndex+index)%len(paths)]...)
+		}
+	}
+	for index, journal := range c.journals {
+		c.waitForContenders(journal)
+		releaseFuncs[index]()
+	}
+}
+
+// waitForContenders waits until every worker of journal has a key in its queue.
+func (c *loadedCluster) waitForContenders(journal *lockJournal) {
+	c.t.Helper()
+	client := c.NewClient()
+	cluster.WaitUntil(c.t, "every worker contends for "+journal.lockName, func() error {
+		if contenders := listContenderKeys(c.t, client, journal.lockName); len(contenders) != len(journal.workerNames) {
+			return fmt.Errorf("the contenders are %v, expected those of %v", contenders, journal.workerNames)
+		}
+		return nil
+	})
+}
+
+func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
+	t.Parallel()
+	previousPrefix := previousRelease.getCommandPrefix(t)
+	options := cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}}
+	c := &loadedCluster{t: t, Cluster: previousRelease.startCluster(t, options)}
+	first, second, third := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	previousRack, previousHost := c.startProxyPair(previousPrefix, previousPrefix)
+	_, hostBehindNewRack := c.startProxyPair(nil, previousPrefix)
+	c.ProxyCommandPrefix = nil
+	hostBehindPreviousRack, newProxy := c.StartProxyTo([]string{previousRack.ClientAddress}), c.StartProxy()
+	proxies := []string{previousHost.ClientAddress, hostBehindNewRack.ClientAddress, hostBehindPreviousRack.ClientAddress}
 	c.recorder = testutil.RequireResult(audit.StartRecorder(audit.Config{
-		Replicas: c.GetEndpoints(), Proxies: []string{proxy.ClientAddress},
-		TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
+		Replicas: c.GetEndpoints(), Proxies: proxies, TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
 	}))(t)
 	defer c.recorder.Close()
-	c.waitForWrites()
+	c.startLockWorkers([][]string{proxies[:1], proxies[1:2], proxies[2:], c.GetEndpoints()})
+	c.waitForProgress(proxies)
 
 	t.Log("mixed cluster, led by each release")
 	c.restartSequentially(nil, first, second)
-	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, previous.version))
+	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, fsm.Version4))
 	c.rebuildFollower(first, third)
+	c.requireCoordinationFails(first.ClientAddress)
 	c.rebuildFollower(third, first)
 	time.Sleep(hashCheckInterval)
-	waitForVersion(t, c.Cluster, previous.version)
+	waitForVersion(t, c.Cluster, fsm.Version4)
+	c.waitForProgress(proxies)
 
 	t.Log("upgrade without finalizing, and roll back")
 	third.Stop()
 	c.requireFinalizeFails("does not answer")
 	third.CommandPrefix = nil
-	c.waitForWrites()
-	waitForVersion(t, c.Cluster, previous.version)
+	c.waitForProgress(proxies)
+	waitForVersion(t, c.Cluster, fsm.Version4)
+	c.requireCoordinationFails(third.ClientAddress, newProxy.ClientAddress)
 	c.restartSequentially(previousPrefix, c.Replicas...)
+	c.waitForProgress(proxies)
 
 	t.Log("upgrade and finalize")
 	c.restartSequentially(nil, c.Replicas...)
-	if previous.version < fsm.Version3 {
-		c.requireVersion3CommandsFail()
-	}
-	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
-	waitForVersion(t, c.Cluster, fsm.NewestVersion)
+	c.finalizeWhileLocksAreHeld([][]string{{newProxy.ClientAddress}, c.GetEndpoints()})
+	c.waitForProgress(proxies)
 
 	t.Log("the previous release can neither open a data directory nor join")
 	third.Stop()
 	third.CommandPrefix = previousPrefix
 	third.Start()
-	if previous.version == fsm.Version1 {
-		third.WaitForLog(fmt.Sprint("identity.json has format version ", fsm.NewestVersion))
-	} else {
-		third.WaitForLog(fmt.Sprint("needs cluster version ", fsm.NewestVersion))
-	}
+	third.WaitForLog(fmt.Sprint("needs cluster version ", fsm.NewestVersion))
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", previous.version, fsm.NewestVersion))
+	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", fsm.Version4, fsm.NewestVersion))
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {
@@ -146,16 +219,23 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 		}
 		return err
 	})
-	c.waitForWritesTo(proxy.ClientAddress)
-	for _, upgraded := range proxies {
+	c.waitForWritesTo(proxies...)
+	c.restartSequentially(nil, third, first)
+	c.waitForProgress(proxies)
+
+	t.Log("upgrade the proxies")
+	for _, upgraded := range []*cluster.Endpoint{previousRack, previousHost, hostBehindNewRack} {
 		upgraded.Stop()
 		upgraded.CommandPrefix = nil
 		upgraded.Start()
 		upgraded.WaitUntilReady()
-		c.waitForWritesTo(proxy.ClientAddress)
+		c.waitForProgress(proxies)
 	}
-	c.restartSequentially(nil, third, first)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
+	for _, journal := range c.journals {
+		grantees, _ := journal.readSections()
+		t.Logf("%s had %d grants", journal.lockName, len(grantees))
+	}
 
 	cluster.WaitUntil(t, "every checker has input", c.recorder.CheckCoverage)
 	for _, violation := range audit.CheckHistory(testutil.RequireResult(c.recorder.Finish())(t)) {
@@ -169,26 +249,22 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 }
 
 func TestNewClusterStartsAtVersionThatAllFoundersSupport(t *testing.T) {
-	runForEachRelease(t, checkInitialVersion)
-}
-
-func checkInitialVersion(t *testing.T, previous release) {
+	t.Parallel()
 	waitForVersion(t, cluster.Start(t, cluster.Options{}), fsm.NewestVersion)
 	for previousIndex := range 2 {
 		mixed := cluster.New(t, cluster.Options{})
-		mixed.Replicas[previousIndex].CommandPrefix = previous.getCommandPrefix(t)
+		mixed.Replicas[previousIndex].CommandPrefix = previousRelease.getCommandPrefix(t)
 		mixed.StartAll()
-		waitForVersion(t, mixed, previous.version)
+		waitForVersion(t, mixed, previousRelease.version)
 	}
 }
 
 // With a member down, the others can elect a leader only if their witnesses are valid.
-func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) { runForEachRelease(t, checkWitnessSurvives) }
-
-func checkWitnessSurvives(t *testing.T, previous release) {
-	c := previous.startCluster(t, cluster.Options{})
+func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) {
+	t.Parallel()
+	c := previousRelease.startCluster(t, cluster.Options{})
 	c.Replicas[2].Stop()
-	for _, commandPrefix := range [][]string{nil, previous.getCommandPrefix(t), nil} {
+	for _, commandPrefix := range [][]string{nil, previousRelease.getCommandPrefix(t), nil} {
 		// Both replicas store their witness before they acknowledge this write.
 		cluster.WaitUntil(t, "a write commits", func() error {
 			_, err := c.RunQuorate("put", "key", "value")
@@ -203,28 +279,3 @@ func checkWitnessSurvives(t *testing.T, previous release) {
 	}
 }
 
-// Release 5c152d4 issues no renewal tokens.
-func TestKeepAliveStreamOfNewProxyContinuesOnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
-	replica, previousPrefix := c.Replicas[0], releases[1].getCommandPrefix(t)
-	replica.CommandPrefix = previousPrefix
-	c.StartAll()
-	restartReplica := func(commandPrefix []string) {
-		replica.Kill()
-		replica.CommandPrefix = commandPrefix
-		c.StartAll()
-	}
-	restartReplica(nil)
-	client, ctx := c.StartProxy().NewClient(), testutil.NewContext(t)
-	testutil.RequireResult(client.UserAdd(ctx, "root", "root"))(t)
-	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
-	testutil.RequireResult(client.AuthEnable(ctx))(t)
-	ctx = metadata.AppendToOutgoingContext(ctx, "token", testutil.RequireResult(client.Authenticate(ctx, "root", "root"))(t).Token)
-	stream := testutil.RequireResult(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))(t)
-	// Meanwhile the proxy asks for a renewal token.
-	time.Sleep(time.Second)
-	restartReplica(previousPrefix)
-	testutil.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
-	testutil.RequireResult(stream.Recv())(t)
-}
