@@ -15,11 +15,13 @@ import (
 	"quorate/internal/state/quota"
 )
 
-// applyScenarios are the input of the recorded digests, so an existing scenario must not change.
-var applyScenarios = []struct {
+type applyScenario struct {
 	name string
 	run  func(*logRecorder)
-}{
+}
+
+// applyScenarios are the input of the recorded digests, so an existing scenario must not change.
+var applyScenarios = []applyScenario{
 	{"random requests", (*logRecorder).applyRandomRequests},
 	{"unusual encodings", func(l *logRecorder) { l.applyRandomEntries(l.applyUnusualEncoding) }},
 	{"auth", (*logRecorder).applyAuthScenario},
@@ -30,6 +32,8 @@ var applyScenarios = []struct {
 	{"quotas", (*logRecorder).applyQuotaScenario},
 	{"full leases", (*logRecorder).applyFullLeases},
 	{"contenders", (*logRecorder).applyContenderScenario},
+	{"lock keys", (*logRecorder).applyLockKeyScenario},
+	{"raise to version 4", (*logRecorder).applyRaiseScenario},
 }
 
 func (l *logRecorder) applyRandomRequests() {

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,11 @@ func TestApplyMatchesRecordedDigests(t *testing.T) {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
 			t.Parallel()
 			var actual strings.Builder
-			for _, scenario := range applyScenarios {
+			scenarios := applyScenarios
+			if version >= fsm.Version5 {
+				scenarios = slices.Concat(applyScenarios, coordinationScenarios)
+			}
+			for _, scenario := range scenarios {
 				log := &logRecorder{t: t, machine: fsm.New(), digest: sha256.New(), random: rand.New(rand.NewPCG(1, 2)), recordedRevision: 1}
 				log.machine.RaiseVersion(version)
 				scenario.run(log)

@@ -2,22 +2,15 @@ package upgrade
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quorate/internal/service/api"
-	"quorate/internal/state/auth"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/wire"
@@ -72,4 +65,3 @@ func TestRevocationAfterUpgradeEndsVersion2Token(t *testing.T) {
 		t.Errorf("after the revocation, the stream received %v, expected an error", response)
 	}
 }
-

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
@@ -131,4 +130,3 @@ func TestProxyOfPreviousReleaseWithdrawsWaiterAfterTokenRevocation(t *testing.T)
 	}
 	cluster.WaitForKeyCount(t, root, "job/", 1)
 }
-

@@ -147,6 +147,8 @@ func recordArchive(t *testing.T, previous release) {
 		c.Replicas[0].Kill()
 		path := filepath.Join(directory, recorded[0])
 		testutil.RequireNoError(t, os.Rename(c.Replicas[0].CopyDisk(), path))
+		// The witness belongs to the recording machine.
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(path, "witness-path")))
 		c.StartAll()
 		testutil.RequireNoError(t, os.WriteFile(path+".txt", []byte(describeState(t, c)+describeHistory(t, c)+describeLocks(t, c)), 0o600))
 		testutil.RequireResult(previous.runQuorate(t, c, "snapshot", "save", filepath.Join(directory, "backup"), "--user", "root:root-password"))(t)

@@ -2,13 +2,10 @@ package upgrade
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -30,15 +27,15 @@ func upgradeReplicas(replicas ...*cluster.Replica) {
 
 func TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade(t *testing.T) {
 	t.Parallel()
-		c := previousRelease.startCluster(t, cluster.Options{})
-		follower := c.Replicas[2]
-		upgradeReplicas(c.Replicas[:2]...)
-		follower.Stop()
-		follower.RemoveWitness()
-		c.StartAll()
-		c.Replicas[1].Stop()
-		cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
-		upgradeReplicas(follower)
+	c := previousRelease.startCluster(t, cluster.Options{})
+	follower := c.Replicas[2]
+	upgradeReplicas(c.Replicas[:2]...)
+	follower.Stop()
+	follower.RemoveWitness()
+	c.StartAll()
+	c.Replicas[1].Stop()
+	cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
+	upgradeReplicas(follower)
 }
 
 // moveMember gives the member of former a new address, and returns the stopped replica for it.
@@ -78,54 +75,54 @@ func requireNoCommit(t *testing.T, peer *cluster.Replica) {
 
 func TestReplacedProcessOfPreviousReleaseCountsTowardNoMajority(t *testing.T) {
 	t.Parallel()
-		for name, prefix := range map[string][]string{"replaced by this release": nil, "replaced by the same release": previousRelease.getCommandPrefix(t)} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				c, former := replacePausedReplica(t, prefix)
-				requireNoCommit(t, c.Replicas[0])
-				former.Kill()
-				former.Start()
-				requireNoCommit(t, c.Replicas[0])
-				former.Kill()
-				c.Replicas[2].Start()
-				c.WaitUntilReady()
-			})
-		}
+	for name, prefix := range map[string][]string{"replaced by this release": nil, "replaced by the same release": previousRelease.getCommandPrefix(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, former := replacePausedReplica(t, prefix)
+			requireNoCommit(t, c.Replicas[0])
+			former.Kill()
+			former.Start()
+			requireNoCommit(t, c.Replicas[0])
+			former.Kill()
+			c.Replicas[2].Start()
+			c.WaitUntilReady()
+		})
+	}
 }
 
 // No upgraded peer has seen the former process, or a catch-up of its replacement.
 func TestUnseenProcessOfPreviousReleaseCountsTowardNoMajority(t *testing.T) {
 	t.Parallel()
-		for name, isUnanimous := range map[string]bool{"replaced before the upgrade": false, "replaced in a unanimous election": true} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				c := previousRelease.startCluster(t, cluster.Options{})
-				peer, other, former := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-				former.Pause()
-				replacement := moveMember(t, c, former)
-				// The restarts close the connections on which the former process could still receive entries.
-				for _, replica := range []*cluster.Replica{peer, other} {
-					replica.Stop()
-					if isUnanimous {
-						replica.CommandPrefix, replacement.CommandPrefix = nil, nil
-						replica.RemoveWitness()
-					}
+	for name, isUnanimous := range map[string]bool{"replaced before the upgrade": false, "replaced in a unanimous election": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := previousRelease.startCluster(t, cluster.Options{})
+			peer, other, former := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+			former.Pause()
+			replacement := moveMember(t, c, former)
+			// The restarts close the connections on which the former process could still receive entries.
+			for _, replica := range []*cluster.Replica{peer, other} {
+				replica.Stop()
+				if isUnanimous {
+					replica.CommandPrefix, replacement.CommandPrefix = nil, nil
+					replica.RemoveWitness()
 				}
-				c.StartAll()
-				upgradeReplicas(replacement, other, peer)
-				// Each new connection carries the saved verifications.
-				upgradeReplicas(peer)
-				replacement.Kill()
-				other.Kill()
-				former.Resume()
-				requireNoCommit(t, peer)
-				former.Kill()
-				former.Start()
-				requireNoCommit(t, peer)
-				former.Kill()
-				replacement.CommandPrefix = previousRelease.getCommandPrefix(t)
-				replacement.Start()
-				cluster.WaitUntil(t, "the replacement counts after a rollback", func() error { return putWithTimeout(t, peer, 5*time.Second) })
-			})
-		}
+			}
+			c.StartAll()
+			upgradeReplicas(replacement, other, peer)
+			// Each new connection carries the saved verifications.
+			upgradeReplicas(peer)
+			replacement.Kill()
+			other.Kill()
+			former.Resume()
+			requireNoCommit(t, peer)
+			former.Kill()
+			former.Start()
+			requireNoCommit(t, peer)
+			former.Kill()
+			replacement.CommandPrefix = previousRelease.getCommandPrefix(t)
+			replacement.Start()
+			cluster.WaitUntil(t, "the replacement counts after a rollback", func() error { return putWithTimeout(t, peer, 5*time.Second) })
+		})
+	}
 }

@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/metadata"
-
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
@@ -278,4 +275,3 @@ func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) {
 		c.WaitUntilReady()
 	}
 }
-
