@@ -103,6 +103,7 @@ type guard struct {
 
 // enforceSchedules returns the command's exit code when it has no descendant left.
 func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode int) {
+	exitCode = signalExitCodeBase + int(syscall.SIGKILL)
 	killLimiter := newKillLimiter()
 	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
 	for statuses := g.descendants.reapChildren(g.commandID, true); ; {
@@ -114,11 +115,7 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 			}
 		case status, isOpen := <-statuses:
 			if !isOpen {
-				// No descendant remains, so a pipe could only kill an unrelated process that has joined its group.
-				for groupID := range g.bindings {
-					g.bindings.unbindGroup(groupID)
-				}
-				g.sendReport(guardReport{IsFinished: true})
+				g.reportEnd()
 				return exitCode
 			}
 			if !status.Stopped() {
@@ -146,9 +143,6 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 		isKillDue := now >= min(schedule.KillTime, graceEndTime)
 		if isKillDue && isNamespaceInit() {
 			// The end of this process kills all others, also those that it may not signal.
-			if !hasExited {
-				return signalExitCodeBase + int(syscall.SIGKILL)
-			}
 			return exitCode
 		}
 		if isKillDue {
@@ -159,6 +153,14 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 		}
 		g.retainer.checkDescendants(g.descendants, schedule)
 	}
+}
+
+// reportEnd follows the end of the last descendant. A pipe could then only kill an unrelated process that has joined its group.
+func (g *guard) reportEnd() {
+	for groupID := range g.bindings {
+		g.bindings.unbindGroup(groupID)
+	}
+	g.sendReport(guardReport{IsFinished: true})
 }
 
 func (g *guard) sendReport(report guardReport) {
