@@ -164,6 +164,9 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 		case <-time.After(chooseRetryDelay(delay, restoreDelay)):
 		}
 	}
+	if coordinationpb.GetFailure(lastErr) != nil {
+		return fmt.Errorf("%w (last attempt: %w)", context.Cause(ctx), lastErr)
+	}
 	if lastErr != nil {
 		return fmt.Errorf("%w (last attempt: %s)", context.Cause(ctx), rpctypes.ErrorDesc(lastErr))
 	}

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/service/api"
 	"quorate/internal/transport/certs"
@@ -205,6 +206,8 @@ func (o *connectionOptions) explainError(err error) error {
 	}
 	var advice string
 	switch typedErr := rpctypes.Error(err); {
+	case coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_RESTORE_DELAY:
+		advice = "nothing was written: try again after the delay, which `quorate status` counts down"
 	case errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded:
 		advice = fmt.Sprintf("no answer from %s within %v: check --endpoints and the TLS flags, and that a majority of the replicas runs", o.endpoints, o.timeout)
 		if reason := o.lastFailure.Load(); reason != nil {

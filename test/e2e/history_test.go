@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quorate/api/coordinationpb"
@@ -83,6 +84,8 @@ func TestLostTokenPassesNoFenceAfterRestore(t *testing.T) {
 		putValue(t, stock, "try-lock", "", clientv3.WithLease(lease.ID))
 		putValue(t, stock, fmt.Sprintf("mutex/%x", lease.ID), "", clientv3.WithLease(lease.ID))
 		lock := testutil.RequireResult(p.stores[2].Lock(ctx, "job"))(t)
+		call := &v3lockpb.LockRequest{Name: []byte("service"), Lease: int64(lease.ID)}
+		testutil.RequireResult(v3lockpb.NewLockClient(stock.ActiveConnection()).Lock(ctx, call))(t)
 		formerKeys := testutil.RequireResult(stock.Get(ctx, "", clientv3.WithPrefix()))(t).Kvs
 		path := saveBackup(t, p.Cluster)
 		p.replica.Kill()
@@ -130,6 +133,9 @@ func TestRestoreDelayRefusesLocksOnEveryPathAcrossRestart(t *testing.T) {
 	p.StartAll()
 	cluster.WaitUntil(t, "the restored member reports its status", func() error { return getError(p.RunQuorate("status")) })
 	requireOutput(t, "refuses new locks and leased keys for another 3", p.RunQuorate, "status")
+	requireFailure(t, "nothing was written", p.RunQuorate, "put", "key", "value", "--ttl", "1m", "--timeout", "2s")
+	requireFailure(t, "the cluster was restored", cluster.RunQuorate,
+		"lock", "job", "--wait-timeout", "2s", "--endpoints", p.replica.ClientAddress, "--", "true")
 	for _, endpoint := range p.endpoints {
 		endpoint.WaitUntilReady()
 		stock := endpoint.NewClient()
@@ -161,7 +167,13 @@ func TestLockCallsWaitForEndOfRestoreDelay(t *testing.T) {
 	startTime := time.Now()
 	p.StartAll()
 	p.host.WaitUntilReady()
+	callLockService := func(stock *clientv3.Client, name string) func() error {
+		request := &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(testutil.RequireResult(stock.Grant(ctx, 60))(t).ID)}
+		return func() error { return getError(v3lockpb.NewLockClient(stock.ActiveConnection()).Lock(ctx, request)) }
+	}
 	acquisitions := []func() error{
+		callLockService(p.NewClient(), "service"),
+		callLockService(p.host.NewClient(), "proxied-service"),
 		func() error { return getError(p.stores[0].Lock(ctx, "direct")) },
 		func() error { return getError(p.stores[2].Lock(ctx, "proxied")) },
 		func() error {
@@ -299,4 +311,22 @@ func TestWatchOfFutureRevisionIsNoEvidenceOfRollback(t *testing.T) {
 	for _, store := range p.stores {
 		testutil.RequireResult(store.Get(ctx, "key"))(t)
 	}
+}
+
+func TestImportListsAmbiguousHolderAndKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	ctx, etcd := newTestContext(t), startEtcd(t)
+	source := etcd.NewClient()
+	first, second := testutil.RequireResult(source.Grant(ctx, 600))(t), testutil.RequireResult(source.Grant(ctx, 600))(t)
+	key := fmt.Sprintf("job/%x", first.ID)
+	putValue(t, source, key, "holder", clientv3.WithLease(first.ID))
+	revision := putValue(t, source, key, "holder", clientv3.WithLease(second.ID))
+	testutil.RequireResult(source.Compact(ctx, revision, clientv3.WithCompactPhysical()))(t)
+	arguments := []string{"import", "--endpoints", etcd.ClientAddress}
+	requireFailure(t, key, cluster.RunQuorate, append(arguments, "--data-dir", t.TempDir())...)
+
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	restoreAndStart(t, c, append(arguments, "--ambiguous-contenders", "locks")...)
+	requireFailure(t, "was not acquired", cluster.RunQuorate,
+		"lock", "job", "--wait-timeout", "1s", "--endpoints", c.Replicas[0].ClientAddress, "--", "true")
 }

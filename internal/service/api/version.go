@@ -98,11 +98,3 @@ func (b *Backend) finalizeUpgrade(ctx context.Context, promises PromiseCollector
 	_, err = b.replica.ProposeAndWait(ctx, command)
 	return convertError(err)
 }
-
-// requireVersion must follow a barrier.
-func (b *Backend) requireVersion(required fsm.Version) error {
-	if actual := b.machine.GetVersion(); actual < required {
-		return status.Errorf(codes.FailedPrecondition, "quorate: the cluster version is %d, expected %d: run `quorate upgrade finalize`", actual, required)
-	}
-	return nil
-}
