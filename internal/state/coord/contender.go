@@ -106,8 +106,12 @@ func (p Position) Compare(other Position) int {
 // FormatKey returns the key of the contender that leaseID creates for name.
 func FormatKey(name []byte, leaseID int64) []byte {
 	const maxSuffixBytes = 18
-	key := append(make([]byte, 0, len(name)+maxSuffixBytes), name...)
-	return strconv.AppendInt(append(key, '/'), leaseID, 16)
+	return AppendKey(make([]byte, 0, len(name)+maxSuffixBytes), name, leaseID)
+}
+
+// AppendKey appends the result of FormatKey.
+func AppendKey(buffer, name []byte, leaseID int64) []byte {
+	return strconv.AppendInt(append(append(buffer, name...), '/'), leaseID, 16)
 }
 
 // ParseName returns the name of the only lock for which key can be a contender.

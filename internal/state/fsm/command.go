@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/coord"
 	"quorate/internal/wire"
 )
 
@@ -85,6 +86,10 @@ type command struct {
 	condition  condition
 	put        wire.PutRequest
 	deletion   wire.DeleteRequest
+	release    wire.ReleaseRequest
+	// With acquire, put creates the contender, and acquiredKey backs its key.
+	acquire     wire.AcquireRequest
+	acquiredKey []byte
 	// nameBuffer and keyBuffer back the fields of a packed command.
 	nameBuffer, keyBuffer [maxPackedKeyBytes]byte
 	txn                   wire.TxnRequest
@@ -152,6 +157,12 @@ func (c *command) decodeRequest() {
 		c.requestErr = c.put.Decode(c.request)
 	case KindDelete:
 		c.requestErr = c.deletion.Decode(c.request)
+	case KindAcquire:
+		c.requestErr = decodeAcquire(&c.acquire, c.request)
+		c.acquiredKey = coord.AppendKey(c.acquiredKey[:0], c.acquire.Name, c.acquire.Lease)
+		c.put = wire.PutRequest{Key: c.acquiredKey, Value: c.acquire.Value, Lease: c.acquire.Lease}
+	case KindRelease:
+		c.requestErr = decodeRelease(&c.release, c.request)
 	case KindTxn:
 		c.isTxnDecoded = len(c.request) <= maxDecodedTxnBytes && c.txn.Decode(c.request) == nil && !c.txn.IsIrregular
 	}

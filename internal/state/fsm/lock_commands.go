@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -37,17 +38,19 @@ func (m *Machine) applyCoordination(c *command) error {
 	if m.GetVersion() < Version5 {
 		return ErrUpgradeNotFinalized
 	}
+	m.totalCost += contenderCost
+	if c.kind == KindAcquire {
+		return m.applyAcquire(c)
+	}
+	if c.kind == KindRelease {
+		return m.applyRelease(c)
+	}
 	request, err := decodeCoordination(c.kind, c.request)
 	if err != nil {
 		return err
 	}
-	m.totalCost += contenderCost
 	var response proto.Message
 	switch request := request.(type) {
-	case *coordinationpb.AcquireRequest:
-		response, err = m.applyAcquire(c, request)
-	case *coordinationpb.ReleaseRequest:
-		response, err = m.applyRelease(request)
 	case *coordinationpb.ProclaimRequest:
 		response, err = m.applyProclaim(request)
 	case *coordinationpb.TransferRequest:
@@ -145,37 +148,41 @@ func (m *Machine) applyRaiseEpoch(request *coordinationpb.RaiseEpochRequest) (pr
 	return &coordinationpb.RaiseEpochResponse{Epoch: m.raiseEpoch(target, request.Epoch)}, nil
 }
 
-func (m *Machine) applyAcquire(c *command, request *coordinationpb.AcquireRequest) (proto.Message, error) {
-	if !coord.CanUseLock(m.executor.access, request.Name) {
-		return nil, rpctypes.ErrGRPCPermissionDenied
+func (m *Machine) applyAcquire(c *command) error {
+	e := &m.executor
+	request := &c.acquire
+	if c.requestErr != nil {
+		return c.requestErr
+	}
+	if !coord.CanUseLock(e.access, request.Name) {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	target, err := m.checkRenewableLease(request.Lease, request.Epoch)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	previousRevision := m.store.GetRevision()
-	contender, err := m.findOrCreateAcquired(c, request)
+	contender, err := m.findOrCreateAcquired(c)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	m.raiseEpoch(target, request.Epoch)
-	response := new(coordinationpb.AcquireResponse)
+	e.appendHeader(m.store.GetRevision())
 	if contender == nil {
-		return response, nil
+		return nil
 	}
 	m.beginLossRevision(target, previousRevision)
-	if m.executor.isResponding {
+	if e.isResponding {
 		record := m.store.GetUncommitted(contender.Key)
-		record.Value = nil
-		response.Contender = describeContender(nil, &record, contender.Form, contender.State)
+		e.response = wire.AppendAcquiredContender(e.response, &record, int64(contender.Form))
 	}
-	return response, nil
+	return nil
 }
 
-// findOrCreateAcquired returns nil if request.OnlyIfFree prevents the creation.
-func (m *Machine) findOrCreateAcquired(c *command, request *coordinationpb.AcquireRequest) (*coord.Contender, error) {
-	put := wire.PutRequest{Key: coord.FormatKey(request.Name, request.Lease), Value: request.Value, Lease: request.Lease}
-	existing, record := m.findContender(put.Key)
+// findOrCreateAcquired returns nil if IsOnlyIfFree prevents the creation.
+func (m *Machine) findOrCreateAcquired(c *command) (*coord.Contender, error) {
+	request := &c.acquire
+	existing, record := m.findContender(c.put.Key)
 	if existing != nil && existing.Form == coord.FormCoordination && existing.Lease == request.Lease {
 		return existing, nil
 	}
@@ -191,10 +198,10 @@ func (m *Machine) findOrCreateAcquired(c *command, request *coordinationpb.Acqui
 		return nil, err
 	}
 	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.name), ChecksLoss: request.ChecksLossRevision}
-	if request.OnlyIfFree && !m.isFree(request.Name, &origin) {
+	if request.IsOnlyIfFree && !m.isFree(request.Name, &origin) {
 		return nil, nil //nolint:nilnil // The response has no contender.
 	}
-	return m.createContender(&put, origin)
+	return m.createContender(&c.put, origin)
 }
 
 // findMovedAcquired returns a contender of Acquire for name that was moved to leaseID, or nil.
@@ -268,20 +275,36 @@ func (m *Machine) rewriteContender(contender *coord.Contender, request *wire.Put
 	return nil
 }
 
-func (m *Machine) applyRelease(request *coordinationpb.ReleaseRequest) (proto.Message, error) {
-	if !coord.CanUseQueue(m.executor.access, coord.ParseName(request.Key)) {
-		return nil, rpctypes.ErrGRPCPermissionDenied
+func (m *Machine) applyRelease(c *command) error {
+	e := &m.executor
+	request := &c.release
+	if c.requestErr != nil {
+		return c.requestErr
+	}
+	if !coord.CanUseQueue(e.access, coord.ParseName(request.Key)) {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	target, err := m.checkEpoch(request.Lease, request.Epoch)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if target != nil {
 		m.raiseEpoch(target, request.Epoch)
 	}
+	state := m.releaseContender(request)
+	e.appendHeader(m.store.GetRevision())
+	if e.isResponding {
+		e.response = wire.AppendInt(e.response, wire.ReleasePreviousStateField, int64(state))
+	}
+	return nil
+}
+
+// releaseContender deletes the contender that request names, without a loss for its lease.
+// It returns the contender's last state, or 0 if there is none.
+func (m *Machine) releaseContender(request *wire.ReleaseRequest) kv.ContenderState {
 	contender, _ := m.findContender(request.Key)
-	if contender == nil || contender.Token != request.Token || (contender.Lease != request.Lease && contender.Lease != 0) {
-		return new(coordinationpb.ReleaseResponse), nil
+	if contender == nil || contender.Token != request.Token || cmp.Or(contender.Lease, request.Lease) != request.Lease {
+		return 0
 	}
 	state := m.getEffectiveState(contender)
 	transaction := m.store.Begin()
@@ -290,7 +313,7 @@ func (m *Machine) applyRelease(request *coordinationpb.ReleaseRequest) (proto.Me
 	m.deleteForgottenKey(transaction, contender.Key)
 	m.commitWrite(transaction)
 	m.totalCost += operationCost
-	return &coordinationpb.ReleaseResponse{PreviousState: coordinationpb.ContenderState(state)}, nil
+	return state
 }
 
 // contenderRequest is a command for a contender of its own lease.

@@ -18,18 +18,52 @@ func (m *Machine) PrepareCoordination(kind Kind, message []byte) (Write, error) 
 	if m.GetVersion() < Version5 {
 		return Write{}, ErrUpgradeNotFinalized
 	}
-	_, err := decodeCoordination(kind, message)
+	var err error
+	switch kind { //nolint:exhaustive // decodeCoordination decodes the other kinds.
+	case KindAcquire:
+		err = decodeAcquire(new(wire.AcquireRequest), message)
+	case KindRelease:
+		err = decodeRelease(new(wire.ReleaseRequest), message)
+	default:
+		_, err = decodeCoordination(kind, message)
+	}
 	return Write{Kind: kind, Request: message, Cost: coordinationCost}, err
 }
 
-// decodeCoordination returns the valid request of a command of kind.
+func newMissingFieldError(field string) error {
+	return status.Errorf(codes.InvalidArgument, "quorate: the request has no %s", field)
+}
+
+func decodeAcquire(request *wire.AcquireRequest, message []byte) error {
+	switch err := request.Decode(message); {
+	case err != nil:
+		return err
+	case len(request.Name) == 0:
+		return newMissingFieldError("name")
+	case request.Lease == 0:
+		return newMissingFieldError("lease")
+	}
+	return nil
+}
+
+func decodeRelease(request *wire.ReleaseRequest, message []byte) error {
+	switch err := request.Decode(message); {
+	case err != nil:
+		return err
+	case len(request.Key) == 0:
+		return newMissingFieldError("key")
+	case request.Lease == 0:
+		return newMissingFieldError("lease")
+	case request.Token <= 0:
+		return newMissingFieldError("token")
+	}
+	return nil
+}
+
+// decodeCoordination returns the valid request of a command of kind, which is too rare for a codec in package wire.
 func decodeCoordination(kind Kind, message []byte) (proto.Message, error) {
 	var request proto.Message
-	switch kind { //nolint:exhaustive // The other kinds are not of the Coordination service.
-	case KindAcquire:
-		request = new(coordinationpb.AcquireRequest)
-	case KindRelease:
-		request = new(coordinationpb.ReleaseRequest)
+	switch kind { //nolint:exhaustive // The other kinds have no generated message.
 	case KindProclaim:
 		request = new(coordinationpb.ProclaimRequest)
 	case KindTransfer:
@@ -47,7 +81,7 @@ func decodeCoordination(kind Kind, message []byte) (proto.Message, error) {
 		return nil, wire.ErrMalformed
 	}
 	if field := findMissingField(request); field != "" {
-		return nil, status.Errorf(codes.InvalidArgument, "quorate: the request has no %s", field)
+		return nil, newMissingFieldError(field)
 	}
 	return request, nil
 }

@@ -73,8 +73,10 @@ func (c *command) peekRequest() (key []byte, leaseID int64) {
 	switch c.kind { //nolint:exhaustive // The other kinds are rare.
 	case KindLeaseRenew, KindLeaseRevoke:
 		return nil, c.leaseID
-	case KindPut:
+	case KindPut, KindAcquire:
 		return c.put.Key, c.put.Lease
+	case KindRelease:
+		return c.release.Key, 0
 	case KindDelete:
 		return c.deletion.Key, 0
 	case KindTxn:

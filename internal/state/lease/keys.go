@@ -30,17 +30,27 @@ func (t *Table) getWritableKeySet(lease *Lease) *keySet {
 	return set
 }
 
+// findBlock returns the index of the only block of set that can hold key.
+func (t *Table) findBlock(set *keySet, key []byte) int {
+	isNextAbove := func(index int) bool { return bytes.Compare(t.getKey(set.blocks[index+1][0]), key) > 0 }
+	// A range is deleted in ascending order.
+	if len(set.blocks) == 1 || isNextAbove(0) {
+		return 0
+	}
+	return sort.Search(len(set.blocks)-1, isNextAbove)
+}
+
 // findPosition returns the position of the first key of set that is not below key, or the end of the last block.
 func (t *Table) findPosition(set *keySet, key []byte) (blockIndex, index int) {
 	lastIndex := len(set.blocks) - 1
-	// Keys are often attached, and always deleted, in ascending order.
+	// Keys are often attached in ascending order.
 	if last := set.blocks[lastIndex]; bytes.Compare(t.getKey(last[len(last)-1]), key) < 0 {
 		return lastIndex, len(last)
 	}
 	if bytes.Compare(t.getKey(set.blocks[0][0]), key) >= 0 {
 		return 0, 0
 	}
-	blockIndex = sort.Search(lastIndex, func(index int) bool { return bytes.Compare(t.getKey(set.blocks[index+1][0]), key) > 0 })
+	blockIndex = t.findBlock(set, key)
 	block := set.blocks[blockIndex]
 	return blockIndex, sort.Search(len(block), func(index int) bool { return bytes.Compare(t.getKey(block[index]), key) >= 0 })
 }
@@ -81,9 +91,11 @@ func (t *Table) DetachKey(lease *Lease, id mvcc.KeyID, key []byte) {
 		return
 	}
 	set := t.getWritableKeySet(lease)
-	blockIndex, index := t.findPosition(set, key)
+	blockIndex := t.findBlock(set, key)
 	block := set.blocks[blockIndex]
-	if index == len(block) || block[index] != id {
+	// Unlike a binary search, this reads no key.
+	index := slices.Index(block, id)
+	if index < 0 {
 		return
 	}
 	if set.blocks[blockIndex] = slices.Delete(block, index, index+1); len(block) == 1 {

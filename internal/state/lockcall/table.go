@@ -78,7 +78,7 @@ type Table struct {
 	abandonedTokens  []int64
 	records          map[int64]*keyRecord
 	// sweepOrder holds each *keyRecord.
-	sweepOrder list.List
+	sweepOrder       list.List
 	lastRegistration uint64
 	callCount        int
 	// hash is the sum of the hashes of all processes, calls and abandoned tokens.
