@@ -17,7 +17,7 @@ type CreatorID uint64
 // MaxCreatorID has all bits of a CreatorID set.
 const MaxCreatorID CreatorID = 1<<62 - 1
 
-// ReceiptOnlyCreatorID marks a version that a proxy of an earlier release has written. Such a proxy has a receipt, but no secret.
+// ReceiptOnlyCreatorID marks a version that a proxy of release 0.3 or earlier has written. Such a proxy has a receipt, but no secret.
 const ReceiptOnlyCreatorID CreatorID = 1
 
 // RewrittenCreatorID marks a version that a plain put has written over one with a CreatorID. A call may still wait on that key.

@@ -157,12 +157,6 @@ func (t *TxnRequest) Decode(message []byte) error {
 	return t.decodeWith(txnDecoder{}, message)
 }
 
-// DecodeVersion1 is Decode for the log entries of cluster version 1. It keeps only the last occurrence
-// of an operation's message, and counts unknown fields as elements.
-func (t *TxnRequest) DecodeVersion1(message []byte) error {
-	return t.decodeWith(txnDecoder{isVersion1: true}, message)
-}
-
 func (t *TxnRequest) decodeWith(decoder txnDecoder, message []byte) error {
 	t.Compares, t.Success, t.Failure = t.Compares[:0], t.Success[:0], t.Failure[:0]
 	if err := decoder.mergeTxn(t, message, 0); err != nil {

@@ -45,7 +45,7 @@ var sessionMutations = []mutation{
 		proxySeeds,
 	},
 	{
-		"registration keeps the previous session", "internal/state/session/table.go",
+		"registration keeps the previous session", "internal/state/session/version2.go",
 		"\t\tt.removeSession(previous)\n", "",
 		proxySeeds,
 	},

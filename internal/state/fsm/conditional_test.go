@@ -59,19 +59,13 @@ func TestConditionalWriteAppliesLikeItsTransaction(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	plain, prepared := newTestMachine(t), newTestMachine(t)
 	for _, m := range []*testMachine{plain, prepared} {
+		m.RaiseVersion(Version4)
 		m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 1})
 		m.applyRequest(&pb.LeaseGrantRequest{ID: 2, TTL: 1})
 		m.enableAuth()
 	}
 	conditionalCount := 0
 	for step := range txnCount {
-		if step == 100 {
-			if conditionalCount != 0 {
-				t.Fatalf("version 1 had %d conditional writes, expected 0", conditionalCount)
-			}
-			plain.RaiseVersion(Version2)
-			prepared.RaiseVersion(Version2)
-		}
 		message := marshalMessage(t, generateConditionalTxn(random))
 		if step%4 == 0 {
 			message[random.IntN(len(message))] ^= 1 << random.IntN(8)

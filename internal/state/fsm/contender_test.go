@@ -32,7 +32,7 @@ func (m *testMachine) requireContenders(expected ...string) {
 }
 
 func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
-	for version, expected := range map[Version][]string{Version3: {"n/1", "n/3", "n/4"}, Version4: {"n/1", "n/2", "n/4"}} {
+	for version, expected := range map[Version][]string{Version3: {"n/3", "n/4"}, Version4: {"n/1", "n/2", "n/4"}} {
 		m := newTestMachine(t)
 		m.RaiseVersion(version)
 		for id := range int64(5) {
@@ -90,7 +90,6 @@ func TestContenderThatMovedBeforeVersion4IsRetained(t *testing.T) {
 		m.putWithLeases("n/1", 1, 2)
 		m.putWithLeases("n/3", 2)
 		m.applyRequest(&pb.LeaseRevokeRequest{ID: 1})
-		m.requireContenders("n/1", "n/3")
 
 		revision := m.store.GetRevision()
 		for _, replica := range []*testMachine{m.restoreCopy(), m} {

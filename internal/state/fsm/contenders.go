@@ -3,13 +3,11 @@ package fsm
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
-	"quorate/internal/state/coord"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -29,35 +27,6 @@ func (m *Machine) collectLeasedKeys(ids iter.Seq[mvcc.KeyID], isSelected func(*k
 	return selected
 }
 
-// findMovedContenders returns the contenders that a put has moved to another lease before Version4, and none from then on.
-func (m *Machine) findMovedContenders() []kv.KeyValue {
-	if m.GetVersion() >= Version4 {
-		return nil
-	}
-	return m.collectLeasedKeys(maps.Keys(m.movedContenders), m.isMovedContender)
-}
-
-// indexRestoredMoves fills movedContenders from the history of a restored store.
-func (m *Machine) indexRestoredMoves() error {
-	skipDeletion := func(_, _ []byte) bool { return false }
-	return m.store.ReadHistory(m.store.GetCompactRevision()+1, m.store.GetRevision(), skipDeletion, func(event *kv.Event) bool {
-		if !event.IsDelete && event.Previous.Version != 0 && event.Previous.Lease != event.Lease && coord.IsContender(&event.Previous) {
-			m.movedContenders[m.store.FindKeyID(event.Key)] = struct{}{}
-		}
-		return true
-	})
-}
-
-// isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its oldest retained version.
-// Any goroutine may call it. The result determines how the entry that raises the cluster version to 4 applies.
-func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
-	if keyValue.Lease == 0 || !keyValue.MayBeMovedContender() {
-		return false
-	}
-	oldest := m.findOldestVersion(keyValue)
-	return coord.IsContender(&oldest)
-}
-
 // findOldestVersion returns the oldest retained version of keyValue, without its value, or else the zero value.
 func (m *Machine) findOldestVersion(keyValue *kv.KeyValue) kv.KeyValue {
 	// Only a reader can be overtaken by a compaction.
@@ -73,28 +42,6 @@ func (m *Machine) findOldestVersion(keyValue *kv.KeyValue) kv.KeyValue {
 	oldest.Key = keyValue.Key
 	oldest.Value = nil
 	return oldest
-}
-
-// IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because the cluster version is below Version4.
-func (m *Machine) IsUnmarkedContender(keyValue *kv.KeyValue) bool {
-	return m.GetVersion() < Version4 && m.isMovedContender(keyValue)
-}
-
-// shouldReportAsContender lets the reads of locks see a moved contender before Version4 marks it.
-// The response of a write must stay that of the releases, because sessions store it.
-func (e *executor) shouldReportAsContender(keyValue *kv.KeyValue) (isMoved bool) {
-	if e.transaction != nil || !keyValue.MayBeMovedContender() {
-		return false
-	}
-	// A compaction or a new cluster version between the passes must not change the length of the response.
-	if e.isSecondPass() {
-		isMoved, e.stream.contenderDecisions = e.stream.contenderDecisions[0], e.stream.contenderDecisions[1:]
-		return isMoved
-	}
-	if isMoved = e.machine.IsUnmarkedContender(keyValue); e.stream != nil {
-		e.stream.contenderDecisions = append(e.stream.contenderDecisions, isMoved)
-	}
-	return isMoved
 }
 
 // retainContenders writes each key again with its value and lease, because the status is part of an immutable record.

@@ -67,7 +67,7 @@ func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, e
 		if request.ElementCount > 2*wire.MaxTxnOperations && m.store.HasPendingDeletion() {
 			cost *= hiddenKeyCostFactor
 		}
-		if split, operation := splitConditionalWrite(request, message); split.kind != 0 && m.GetVersion() >= Version2 {
+		if split, operation := splitConditionalWrite(request, message); split.kind != 0 {
 			return Write{Kind: KindConditionalWrite, Request: operation, Cost: cost, condition: split}, nil
 		}
 		return Write{Kind: KindTxn, Request: message, Cost: cost}, nil
@@ -95,15 +95,10 @@ func (m *Machine) finishEstimate(e *estimator, write Write) (Write, error) {
 		return write, e.err
 	}
 	e.view.Close()
-	isVersion1 := m.GetVersion() == Version1
-	if isVersion1 && write.Cost > MaxWriteCost {
-		// Apply has no limit at this version.
-		return Write{}, ErrWriteTooCostly
-	}
 	if write.Cost = min(write.Cost, MaxWriteCost); e.slotCount > maxEstimateSlotCount {
 		write.Cost = MaxWriteCost
 	}
-	if !isVersion1 && write.Kind != KindDelete {
+	if write.Kind != KindDelete {
 		write.Kind, write.Request = KindEstimatedWrite, encodeEstimatedWrite(write.Kind, write.Cost, write.Request)
 	}
 	write.Cost += Cost(e.slotCount / slotsPerCost)

@@ -9,11 +9,7 @@ import (
 
 // All constants of this file determine how entries apply. See journal/lease-expiry.md.
 const (
-	// Version 1 expires one lease per timePerExpiry of log time, but 1 to MaxExpiriesPerEntry in an entry.
-	MaxExpiriesPerEntry = 512
-	timePerExpiry       = 18 * time.Microsecond
-
-	// Version 2 paces expiry by its cost, so that it takes about half of the apply loop and at most about 5 ms plus one lease at a time.
+	// Expiry is paced by its cost, so that it takes about half of the apply loop and at most about 5 ms plus one lease at a time.
 	expiryCost        Cost = 4
 	expiryTimePerCost      = 400 * time.Nanosecond
 	maxExpiryLevel         = 10 * time.Millisecond
@@ -29,26 +25,30 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 	}
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	maxCount, timePerCost := int64(math.MaxInt64), expiryTimePerCost
-	isVersion1 := m.GetVersion() == Version1
-	if isVersion1 {
-		maxCount, timePerCost = int64(min(max(logTime/timePerExpiry-previousTime/timePerExpiry, 1), MaxExpiriesPerEntry)), 0
+	if m.GetVersion() == Version1 {
+		m.expireLeasesAtVersion1(previousTime, logTime)
+		return
 	}
-	for ; maxCount > 0 && m.costBuckets.expiry <= maxExpiryLevel; maxCount-- {
+	for m.costBuckets.expiry <= maxExpiryLevel {
 		expired := m.leases.FindExpired(logTime, false)
 		if expired == nil {
 			return
 		}
-		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
+		if logTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
 			expired = m.leases.FindExpired(logTime, true)
 		}
-		cost := expiryCost + m.removeLease(expired)
-		cost += m.grantTouchedNames()
-		m.costBuckets.expiry += time.Duration(cost) * timePerCost
-		if !m.IsReplaying {
-			m.expiredCount.Add(1)
-		}
+		m.costBuckets.expiry += time.Duration(m.expireLease(expired)) * expiryTimePerCost
 	}
+}
+
+// expireLease returns the cost of the expiry. The caller holds leaseMutex.
+func (m *Machine) expireLease(expired *lease.Lease) Cost {
+	cost := expiryCost + m.removeLease(expired)
+	cost += m.grantTouchedNames()
+	if !m.IsReplaying {
+		m.expiredCount.Add(1)
+	}
+	return cost
 }
 
 // markLeaseIfLarge follows the attachment of a key. The mark spares expiry the reads that an exact key count needs during a range delete.
@@ -58,19 +58,6 @@ func (m *Machine) markLeaseIfLarge(target *lease.Lease) {
 	}
 	if m.detachHiddenKeys(target); getPublishedCost(target) >= minLargeLeaseCost {
 		m.leases.MarkLarge(target)
-	}
-}
-
-// markLargeLeases covers the keys that were attached before Version4. The caller holds leaseMutex.
-func (m *Machine) markLargeLeases() {
-	var ids []int64
-	for target := range m.leases.VisitLeases {
-		if getPublishedCost(target) >= minLargeLeaseCost {
-			ids = append(ids, target.ID)
-		}
-	}
-	for _, id := range ids {
-		m.markLeaseIfLarge(m.leases.Find(id))
 	}
 }
 

@@ -151,9 +151,6 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 				return e.finishRead(nil)
 			}
 			if isFound && keyValue.Lease == target.ID && kv.IsKeyInRange(keyValue.Key, request.Key, request.End) {
-				if e.shouldReportAsContender(&keyValue) {
-					keyValue.ContenderStatus = kv.ContenderRetained
-				}
 				q.leases.keyValues = append(q.leases.keyValues, keyValue)
 				e.heldBytes += int(unsafe.Sizeof(keyValue))
 			}

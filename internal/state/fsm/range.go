@@ -89,9 +89,6 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 	scan := &e.scan
 	scan.visitedCount++
-	if scan.request.Selection != wire.SelectAllKeys && e.shouldReportAsContender(keyValue) {
-		keyValue.ContenderStatus = kv.ContenderRetained
-	}
 	if !matchesFilters(&scan.request, keyValue) {
 		return true
 	}

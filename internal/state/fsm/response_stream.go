@@ -24,8 +24,6 @@ type responseStream struct {
 	messageLengths []int
 	// The second pass continues at these indexes of messageLengths and executor.views.
 	messageIndex, viewIndex int
-	// contenderDecisions holds the results of shouldReportAsContender that the second pass has yet to repeat.
-	contenderDecisions []bool
 	// writtenBytes and messageSpans, in preorder, are the progress of the second pass.
 	writtenBytes int
 	messageSpans []byteSpan

@@ -14,13 +14,13 @@ import (
 type Version uint32
 
 const (
-	// Version1 applies to a log until an entry raises the version.
+	// Version1 applies to a log until an entry raises the version. Versions 1 to 3 are only replayed, and never served.
 	Version1 Version = 1
-	// Version2 is described in docs/architecture.md.
+	// Version2 adds write sessions, and limits on the cost of a write and on the keys of a lease.
 	Version2 Version = 2
-	// Version3 is described there too.
+	// Version3 adds prefix quotas, revoked certificates, and sessions that only their own users can end.
 	Version3 Version = 3
-	// Version4 is described there too.
+	// Version4 decides at a key's creation whether it is a lock's contender, and hashes every change.
 	Version4 Version = 4
 	// Version5 grants locks in apply, and adds lease epochs, unrenewable leases and the rules of a restore.
 	Version5 Version = 5

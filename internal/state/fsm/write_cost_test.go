@@ -36,11 +36,6 @@ func TestCostlyWriteChangesNothing(t *testing.T) {
 	m := newTestMachine(t)
 	m.loadLargeRange(1)
 	m.applyRequest(&pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<20)})
-	for _, request := range []*pb.TxnRequest{compares, copies, deletes} {
-		if _, err := m.prepareTxn(request); !errors.Is(err, ErrWriteTooCostly) {
-			t.Errorf("a version 1 proposer's error is %v, expected ErrWriteTooCostly", err)
-		}
-	}
 	m.RaiseVersion(Version2)
 	for _, request := range []*pb.TxnRequest{compares, copies, deletes} {
 		m.requireRefusal(request, ErrWriteTooCostly)

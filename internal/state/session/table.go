@@ -74,20 +74,6 @@ func NewTable() *Table {
 	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, accounts: map[string]*account{}}
 }
 
-// Register is that of cluster version 2. It ends the previous session of name and returns the ID of a new one, or 0 at a limit.
-// Repeating a registration returns the same session.
-func (t *Table) Register(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
-	if g := t.groups[name]; g != nil {
-		for _, previous := range g.sessions {
-			if previous.secret == secret {
-				return previous.id
-			}
-			t.removeSession(previous)
-		}
-	}
-	return t.createSession(name, secret, userName, logTime)
-}
-
 func (t *Table) createSession(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
 	if owner := t.accounts[userName]; len(t.sessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
 		return 0
