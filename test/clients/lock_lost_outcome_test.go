@@ -81,7 +81,9 @@ func TestFailedCallKeepsKeyThatNoCallCreated(t *testing.T) {
 		testutil.RequireResult(client.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		if isVersion4 {
-			go func() { _, _ = service.LockAtVersion4(ctx, &lockcallpb.JoinRequest{Name: []byte("job"), Lease: leaseID}) }()
+			go func() {
+				_, _ = service.LockAtVersion4(ctx, &lockcallpb.JoinRequest{Name: []byte("job"), Lease: leaseID})
+			}()
 		} else {
 			startWaiter(t, ctx, client, "job", leaseID)
 		}

@@ -30,7 +30,7 @@ var (
 	// ErrInvalidSecret refuses a request of lockcallpb.
 	ErrInvalidSecret = status.Errorf(codes.InvalidArgument, "quorate: process_secret must have %d bytes", len(lockcall.Secret{}))
 	errTooManyCalls  = status.Errorf(codes.ResourceExhausted,
-		"quorate: too many Lock and Campaign calls share a key, at most %d for one name and lease; use another lease",
+		"quorate: too many Lock and Campaign calls wait on one key, at most %d for one name and lease; use another lease",
 		lockcall.MaxCallsPerKey)
 )
 
@@ -101,15 +101,15 @@ func (m *Machine) shareCallKey(contender *coord.Contender, record *kv.KeyValue, 
 	case !isRenewable(m.leases.Find(put.Lease)):
 		// Break has given its holder notice.
 		return nil, rpctypes.ErrGRPCLeaseNotFound
-	case !m.lockCalls.CanAddSharer(contender.Token):
+	case contender.State == kv.ContenderWaiting && !m.lockCalls.CanAddSharer(contender.Token):
 		return nil, errTooManyCalls
 	}
 	transaction, err := m.beginCheckedPut(put)
 	if err != nil {
 		return nil, err
 	}
-	if record.CreatorID != kv.RecordedCreatorID {
-		// A client has written the key, and this put hides that.
+	// This put would hide that a client has written the key. Calls that succeed never leave, so a holder's can reach the limit.
+	if record.CreatorID != kv.RecordedCreatorID || !m.lockCalls.CanAddSharer(contender.Token) {
 		m.lockCalls.RemoveRecord(contender.Token)
 	}
 	m.lockCalls.ResolveStoppedCalls(contender.Token, m.wasGranted)
