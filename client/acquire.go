@@ -40,7 +40,7 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 			return l, nil
 		}
 		// The caller has started no work, so the contender is released at once.
-		l.releaseLock(err, maxWithdrawalWait)
+		_ = l.releaseLock(err, maxWithdrawalWait)
 		if !l.shouldQueueAgain(ctx, err) {
 			return nil, err
 		}

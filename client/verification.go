@@ -62,7 +62,7 @@ func (s *Session) extendLocksLocked(sendTime time.Duration, lossRevision int64) 
 func (l *Lock) recordStateLocked(state coordinationpb.ContenderState, revision int64) {
 	switch state {
 	case coordinationpb.ContenderState_CONTENDER_STATE_BROKEN:
-		l.recordLossLocked(errLockBroken)
+		_ = l.recordLossLocked(errLockBroken)
 		return
 	case coordinationpb.ContenderState_CONTENDER_STATE_GRANTED:
 		if l.state == lockWaiting {
