@@ -20,7 +20,7 @@ func (n *Node) stampLogTime() time.Duration {
 }
 
 // EstimateLogTime returns at least the log time that the leader would have given an entry when the latest read confirmed in this term arrived.
-// The applied log time trails that by the commit latency. Under a leader of an earlier release, it relies on the received entries.
+// The applied log time trails that by the commit latency.
 func (n *Node) EstimateLogTime() time.Duration {
 	return max(n.computeNextLogTime(), n.follower.leaderLogTime, n.leader.predecessorLogTime)
 }

@@ -22,8 +22,7 @@ type commitBoundRecord struct {
 	ClusterID     uint64              `json:"clusterID"`
 	CommitBound   raft.CommitBound    `json:"floor"`
 	Verifications []raft.Verification `json:"admissions"`
-	// Earlier releases ignore DataLoss, and drop it when they next save the file.
-	DataLoss raft.DataLoss `json:"dataLoss,omitzero"`
+	DataLoss      raft.DataLoss       `json:"dataLoss,omitzero"`
 	// IsTrusted is true from TrustDisk of the stopped replica until the next save.
 	IsTrusted bool `json:"isTrusted,omitempty"`
 }

@@ -5,9 +5,6 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Version1ProxyMetadataKey marks the Watch stream of a proxy of release 0.1.
-const Version1ProxyMetadataKey = "quorate-feed"
-
-// ErrProxyTooOld refuses a stream of a proxy that predates release 0.4.
+// ErrProxyTooOld refuses the calls of a proxy that predates release 0.4.
 var ErrProxyTooOld = status.Error(codes.FailedPrecondition,
 	"quorate: the proxy runs release 0.3 or earlier, which release 0.5 does not serve: upgrade that proxy")

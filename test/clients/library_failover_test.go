@@ -47,9 +47,9 @@ func TestLibraryRepeatsOnlyRefusedWrites(t *testing.T) {
 		status.Error(codes.Unavailable, outcome.NotProposedText): true,
 		rpctypes.ErrGRPCTimeout:                                  false,
 		outcome.ErrResponseDropped:                               false,
-		// Release 0f4185e sends this after an applied write.
+		// Release 0.3 sends this after an applied write.
 		status.Error(codes.ResourceExhausted, "quorate: the revision of the response was compacted, and retaining it exceeds the output memory limit"): false,
-		// Release 5c152d4 quotes the cause.
+		// Release 0.2 quotes the cause.
 		status.Error(codes.ResourceExhausted, "quorate: the request was applied, but its response was dropped: etcdserver: too many requests"): false,
 	} {
 		listener, server, service := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), newProbedServer(), &failingKVServer{firstErr: firstErr}

@@ -237,7 +237,7 @@ func TestLibraryDetectsRestoreByLowerRevision(t *testing.T) {
 }
 
 // futureWatchServer is at revision 1. Its first stream repeats the requested revision in `created`, as a replica does, and ends.
-// Later ones report revision 1 there, as etcd and 0f4185e do, and then reach the requested revision.
+// Later ones report revision 1 there, as etcd and release 0.3 do, and then reach the requested revision.
 type futureWatchServer struct {
 	laggingServer
 	streamCount atomic.Int64

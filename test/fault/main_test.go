@@ -35,7 +35,7 @@ var (
 	randomDuration  = flag.Duration("duration", 20*time.Second, "length of TestRandomFaults")
 	useAuth         = flag.Bool("auth", false, "enable auth and mutual TLS in every scenario")
 	otherBuildPath  = flag.String("other-build", "", "absolute path of a quorate binary that runs instead of this build in half of the replicas' starts")
-	founderPath     = flag.String("founding-build", "", "absolute path of an earlier release that creates the cluster, whose upgrade is then not finalized")
+	founderPath     = flag.String("founding-build", "", "absolute path of a release 0.4 binary that creates the cluster, whose upgrade is then not finalized")
 	randomSeed      = flag.Uint64("seed", 1, "seed of the fault schedule of TestRandomFaults")
 )
 

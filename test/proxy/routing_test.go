@@ -52,7 +52,7 @@ func TestProxiesDiscoverMembersAndSpreadOverThem(t *testing.T) {
 
 func TestOutdatedUpstreamIsNamed(t *testing.T) {
 	t.Parallel()
-	// A probe's response of the first release has only a header and the log time.
+	// A probe's response of release 0.1 has only a header and the log time.
 	outdated := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		return stream.SendMsg(&pb.PutResponse{Header: &pb.ResponseHeader{ClusterId: 1, Revision: 1}})
 	}))

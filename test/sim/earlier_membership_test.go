@@ -56,7 +56,7 @@ func runWithEarlierMemberships(t *testing.T, script func(s *scenario, formerVote
 
 func TestWipedVotersDoNotReviveEarlierMembership(t *testing.T) {
 	t.Run("peers send a commit bound", func(t *testing.T) { checkWipedVoters(t, false) })
-	t.Run("peers run the first release", func(t *testing.T) { checkWipedVoters(t, true) })
+	t.Run("peers run release 0.1", func(t *testing.T) { checkWipedVoters(t, true) })
 }
 
 func checkWipedVoters(t *testing.T, omitsCommitBound bool) {
@@ -208,7 +208,7 @@ func TestWipedVotersRefuseCandidateOfEarlierMembership(t *testing.T) {
 		s.runFor(2 * time.Second)
 		leader.killProcess()
 		s.network.isolateNodes(actionDrop, nodes...)
-		// A candidate of the first release ignores the commit bound that the voters send.
+		// A candidate of release 0.1 ignores the commit bound that the voters send.
 		s.network.omitsCommitBound = func(m *raft.Message) bool { return m.To == removed.id }
 		removed.startProcess()
 		s.requireNoElection(removed)

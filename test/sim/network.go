@@ -57,7 +57,7 @@ type network struct {
 	reportsUnreachable bool
 	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
 	intercept func(*raft.Message) linkAction
-	// omitsCommitBound, if set, selects the messages whose sender or recipient acts as the first release, which has no commit bound.
+	// omitsCommitBound, if set, selects the messages whose sender or recipient acts as release 0.1, which has no commit bound.
 	omitsCommitBound func(*raft.Message) bool
 
 	held          []*envelope

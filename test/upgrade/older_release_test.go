@@ -146,10 +146,15 @@ func TestOlderProxyIsRefused(t *testing.T) {
 		c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 		for _, upstream := range []*cluster.Endpoint{&c.Replicas[0].Endpoint, c.StartProxy()} {
 			_, putKey := startUnreadyProxy(t, older.getCommandPrefix(t), upstream.ClientAddress)
-			if putKey() == nil {
+			const expectedText = "the proxy runs release 0.3 or earlier"
+			err := putKey()
+			if err == nil {
 				t.Fatalf("%s has executed the write of a proxy of release %s", upstream.Name, older.name)
 			}
-			upstream.WaitForLog("the proxy runs release 0.3 or earlier")
+			// Only release 0.1 passes the refusal on to its client.
+			if !strings.Contains(err.Error(), expectedText) {
+				upstream.WaitForLog(expectedText)
+			}
 		}
 		cluster.WaitForKeyCount(t, c.NewClient(), "key", 0)
 	})

@@ -29,7 +29,7 @@ const (
 	appliedPrefix = "quorate: the request was applied, but its "
 	// NotProposedText is the one text after which etcd's Go client also repeats a write, on another endpoint.
 	NotProposedText = "there is no connection available"
-	// revokedViewPrefix starts an error of reads, which release 0f4185e also sends for the response of an applied write.
+	// revokedViewPrefix starts an error of reads, which release 0.3 also sends for the response of an applied write.
 	revokedViewPrefix = "quorate: the revision of the response was compacted"
 	overloadText      = "etcdserver: too many requests"
 )

@@ -75,9 +75,6 @@ type stream struct {
 
 // AcceptWatchStream is the rpc.StreamHandler of the Watch method.
 func (h *Hub) AcceptWatchStream(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
-	if transport.GetMetadata(wire.Version1ProxyMetadataKey) != "" {
-		return rpc.NewRefusingHandler(wire.ErrProxyTooOld)(flushQueue, transport)
-	}
 	return h.addStream(flushQueue, &stream{transport: transport, session: h.backend.OpenSession(transport)})
 }
 

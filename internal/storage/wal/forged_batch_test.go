@@ -59,7 +59,7 @@ func TestStaleValueAfterLastBatchIsIgnored(t *testing.T) {
 	}
 }
 
-// Releases up to cluster version 3 appended after a forged batch with a low sequence.
+// Releases up to 0.3 appended after a forged batch with a low sequence.
 func TestBatchesAfterForgedBatchAreRecovered(t *testing.T) {
 	memory, log, entries := writeLog(t)
 	path, offset := getBatchLocation(30)

@@ -111,7 +111,7 @@ func scanSegment(reader *segmentReader, number uint64, filter *dataFilter) (segm
 	return scan, nil
 }
 
-// isContinuedBy does not require b to lie at endOffset, because releases up to cluster version 3 appended after forged batches.
+// isContinuedBy does not require b to lie at endOffset, because releases up to 0.3 appended after forged batches.
 func (s *segmentScan) isContinuedBy(b *batch) bool {
 	return len(s.batches) > 0 && b.isSuccessorOf(&s.batches[len(s.batches)-1].batch)
 }

@@ -64,7 +64,7 @@ func (w *FileWitness) FindHighestSequence(diskID [16]byte) (highestSequence uint
 		if logID(storedID[:]) == logID(diskID[:]) {
 			highestSequence, hasOtherLog = max(highestSequence, sequence), false
 		} else if ok {
-			owner, _ := os.ReadFile(w.path + ownerSuffix) // Earlier releases write none.
+			owner, _ := os.ReadFile(w.path + ownerSuffix) // Releases up to 0.3 write none.
 			hasOtherLog = bytes.Equal(owner, encodeOwner(w.memberID, storedID))
 		}
 	}

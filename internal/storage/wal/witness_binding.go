@@ -155,7 +155,7 @@ func bindWitness(path, dataDirectory string, memberID raft.MemberID) error {
 		return err
 	}
 	obsoletePaths := []string{filepath.Join(getDefaultWitnessDirectory(), bindingName)}
-	// Releases of cluster version 1 write neither file, and their witness stays valid across the upgrade.
+	// Release 0.1 writes neither file, and its witness stays valid across the upgrade.
 	if pointer.witnessPath != "" || binding != nil {
 		if err := os.Rename(path, path+invalidSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("invalidate the member's previous witness: %w", err)

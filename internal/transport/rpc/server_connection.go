@@ -15,6 +15,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
+	"quorate/internal/wire"
 )
 
 // unchargedHeaderListBytes is the header list size up to which the stream limit alone bounds metadata.
@@ -176,6 +177,10 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		path == coordinationpb.Coordination_Renew_FullMethodName
 	s.isLogin = path == etcdserverpb.Auth_Authenticate_FullMethodName
 	s.carriesEvents = path == etcdserverpb.Watch_Watch_FullMethodName
+	// Only a proxy of release 0.1 forwards a call without naming its client. Later ones are checked in package batchrpc.
+	if s.HasMetadata(wire.ProxiedMetadataKey) && !s.HasMetadata(ClientMetadataKey) {
+		return Route{}, "", wire.ErrProxyTooOld
+	}
 	if err := c.server.router.CheckCluster(s); err != nil {
 		return Route{}, "", err
 	}
