@@ -123,7 +123,8 @@ func newSnapshotInspectCommand() *cobra.Command {
 				"checksum  ok\nrevision  %d (compacted at %d)\nkeys      %d (%s)\nleases    %d\nauth      %v\nmembers   %s\nlog       term %d, index %d\n",
 				summary.Revision, summary.CompactRevision, summary.KeyCount, formatBytes(summary.DataBytes),
 				summary.LeaseCount, summary.IsAuthEnabled, quoteUnprintable([]byte(summary.Members)), summary.LogTerm, summary.LogIndex)
-			fmt.Fprintf(command.OutOrStdout(), "clusters  %s\n", cmp.Or(strings.Join(summary.ClusterIDs, ", "), "unknown"))
+			fmt.Fprintf(command.OutOrStdout(), "clusters  %s\n",
+				cmp.Or(strings.Join(summary.ClusterIDs, ", "), "unknown"))
 			return nil
 		},
 	}
@@ -202,14 +203,18 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	fmt.Fprintf(output, "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n",
 		result.KeyCount, result.SourceRevision, o.target.DataDirectory, result.ClusterID, result.Revision)
 	if !locks.KeepsLocks {
-		fmt.Fprintf(output, "all locks have ended; new locks and leased keys are refused for the first %v\n", locks.RestoreDelay)
+		fmt.Fprintf(output, "all locks have ended; new locks and leased keys are refused for the first %v\n",
+			locks.RestoreDelay)
 	}
 	if len(result.AncestorIDs) > 0 {
-		fmt.Fprintf(output, "running proxies and packages follow from cluster %s\n", strings.Join(result.AncestorIDs, ", "))
+		fmt.Fprintf(output, "running proxies and packages follow from cluster %s\n",
+			strings.Join(result.AncestorIDs, ", "))
 	} else if !locks.KeepsLocks {
-		fmt.Fprintln(output, "the source names no cluster: restart running proxies and packages, or restore with --former-cluster-id")
+		fmt.Fprintln(output, "the source names no cluster: "+
+			"restart running proxies and packages, or restore with --former-cluster-id")
 	}
-	fmt.Fprintf(output, "start every member with --cluster %s, the others with empty data directories\n", peer.FormatSeeds(o.target.Seeds))
+	fmt.Fprintf(output, "start every member with --cluster %s, the others with empty data directories\n",
+		peer.FormatSeeds(o.target.Seeds))
 	return nil
 }
 

@@ -16,13 +16,15 @@ func newSnapshotExportCommand() *cobra.Command {
 		Short: "Convert a backup to a snapshot that etcd restores",
 		Long: "Convert a backup to a snapshot for `etcdutl snapshot restore`, with its keys, leases, users and roles.\n" +
 			"New revisions start above all that were issued before, so no fencing token repeats.\n" +
-			"As in a restore, all locks end: contenders are deleted, and leases and their keys get new IDs and revisions.",
+			"As in a restore, all locks end: contenders are deleted,\n" +
+			"and leases and their keys get new IDs and revisions.",
 		Example: "  quorate snapshot export backup.quorate etcd.db",
 		Args:    requireArguments(2, 2),
 	}
 	var revision int64
 	addRevisionFlag(command, &revision)
-	keepsLocks := command.Flags().Bool("keep-locks", false, "keep locks and leases; only if all writers had stopped before the backup")
+	keepsLocks := command.Flags().Bool("keep-locks", false,
+		"keep locks and leases; only if all writers had stopped before the backup")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if _, err := os.Lstat(arguments[1]); err == nil {
 			return fmt.Errorf("ETCD_SNAPSHOT %s exists, expected the path of a new file", arguments[1])
@@ -38,13 +40,15 @@ func newSnapshotExportCommand() *cobra.Command {
 		if !*keepsLocks {
 			warnOfLongLeases(command.ErrOrStderr(), machine, delay)
 		}
-		if revision, err = backup.ExportState(command.Context(), machine, revision, *keepsLocks, arguments[1]); err != nil {
+		revision, err = backup.ExportState(command.Context(), machine, revision, *keepsLocks, arguments[1])
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "wrote %d keys to %s; etcd continues at revision %d\n",
 			machine.GetStore().GetSizes().KeyCount, arguments[1], revision)
 		if !*keepsLocks {
-			fmt.Fprintf(command.OutOrStdout(), "start etcd at least %v after Quorate has stopped: its lock holders may still run\n", delay)
+			fmt.Fprintf(command.OutOrStdout(),
+				"start etcd at least %v after Quorate has stopped: its lock holders may still run\n", delay)
 		}
 		return nil
 	}

@@ -76,7 +76,7 @@ func (o *restoreOptions) chooseLockPolicy(command *cobra.Command, machine *fsm.M
 
 func warnOfLongLeases(output io.Writer, machine *fsm.Machine, delay time.Duration) {
 	if maxTTL := machine.FindMaxHolderTTL(); maxTTL > delay {
-		fmt.Fprintf(output, "warning: lock holders had TTLs of up to %v, above the delay of %v: stop those holders first\n",
+		fmt.Fprintf(output, "warning: lock holders had TTLs of up to %v, above the delay of %v: stop them first\n",
 			maxTTL, delay)
 	}
 	leases := backup.ListLongLeases(machine, delay)

@@ -1,6 +1,6 @@
 package wire
 
-// ProbeAncestorField is the repeated field of a probe's response with the clusters from which the server's was restored.
+// ProbeAncestorField is the repeated field of a probe's response that holds Lineage.AncestorIDs.
 const ProbeAncestorField = 14
 
 // HistoryClaim is the request of ProbeMethod from a client or proxy that connects: it has seen Revision in ClusterID.

@@ -29,5 +29,6 @@ func (c *Cluster) Restore(arguments ...string) (output string) {
 // RestoreEmpty is Restore for a cluster at revision 1, without a restore delay, that the clients of formerID follow.
 func (c *Cluster) RestoreEmpty(formerID uint64) {
 	c.t.Helper()
-	c.Restore("--empty", "--former-cluster-id", strconv.FormatUint(formerID, 16), "--restore-delay", "0s", "--revision", "1")
+	c.Restore("--empty", "--former-cluster-id", strconv.FormatUint(formerID, 16),
+		"--restore-delay", "0s", "--revision", "1")
 }

@@ -131,7 +131,7 @@ func TestRestoreDelayRefusesLocksOnEveryPathAcrossRestart(t *testing.T) {
 	p.StartAll()
 	p.replica.Kill()
 	p.StartAll()
-	cluster.WaitUntil(t, "the restored member reports its status", func() error { return getError(p.RunQuorate("status")) })
+	cluster.WaitUntil(t, "status succeeds", func() error { return getError(p.RunQuorate("status")) })
 	requireOutput(t, "refuses new locks and leased keys for another 3", p.RunQuorate, "status")
 	requireFailure(t, "nothing was written", p.RunQuorate, "put", "key", "value", "--ttl", "1m", "--timeout", "2s")
 	requireFailure(t, "the cluster was restored", cluster.RunQuorate,
@@ -168,7 +168,8 @@ func TestLockCallsWaitForEndOfRestoreDelay(t *testing.T) {
 	p.StartAll()
 	p.host.WaitUntilReady()
 	callLockService := func(stock *clientv3.Client, name string) func() error {
-		request := &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(testutil.RequireResult(stock.Grant(ctx, 60))(t).ID)}
+		lease := testutil.RequireResult(stock.Grant(ctx, 60))(t)
+		request := &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(lease.ID)}
 		return func() error { return getError(v3lockpb.NewLockClient(stock.ActiveConnection()).Lock(ctx, request)) }
 	}
 	acquisitions := []func() error{
@@ -260,7 +261,8 @@ func TestRolledBackClusterIsRefusedUntilItsRestore(t *testing.T) {
 		t.Errorf("a read returned %v, expected %v", err, client.ErrHistoryRolledBack)
 	}
 	requireFailure(t, "its data was rolled back", p.RunQuorate, "status")
-	if metrics := string(p.replica.FetchPage("/metrics")); strings.Contains(metrics, "quorate_rollback_refusals_total 0\n") ||
+	metrics := string(p.replica.FetchPage("/metrics"))
+	if strings.Contains(metrics, "quorate_rollback_refusals_total 0\n") ||
 		!strings.Contains(metrics, `quorate_cluster_health{state="degraded"} 1`) {
 		t.Errorf("the metrics show no rollback:\n%s", metrics)
 	}
@@ -270,7 +272,7 @@ func TestRolledBackClusterIsRefusedUntilItsRestore(t *testing.T) {
 	p.Restore(path, "--restore-delay", "0s")
 	p.StartAll()
 	for _, store := range p.stores {
-		cluster.WaitUntil(t, "the client follows the restored cluster", func() error { return getError(store.Get(ctx, "key")) })
+		cluster.WaitUntil(t, "the client follows", func() error { return getError(store.Get(ctx, "key")) })
 	}
 	cluster.WaitUntil(t, "the restored cluster is healthy", func() error { return getError(p.RunQuorate("status")) })
 }
@@ -300,7 +302,8 @@ func TestWatchOfFutureRevisionIsNoEvidenceOfRollback(t *testing.T) {
 	create := &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 1 << 40}
 	for _, store := range p.stores {
 		stream := testutil.RequireResult(pb.NewWatchClient(store.GetConnection()).Watch(ctx))(t)
-		testutil.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+		testutil.RequireNoError(t, stream.Send(request))
 		testutil.RequireResult(stream.Recv())(t)
 	}
 	putValue(t, p.host.NewClient(), "key", "value")

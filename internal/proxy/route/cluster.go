@@ -39,7 +39,8 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
 	case !r.isClusterReplaced(status):
 		r.recordForeignCluster(u.endpointState)
-		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run", u.clusterID, r.ClusterID)
+		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run",
+			u.clusterID, r.ClusterID)
 	}
 	r.removeOtherUpstreams(u)
 	r.FormerClusterID = r.ClusterID

@@ -50,10 +50,11 @@ func (b *Backend) checkHistoryClaim(info rpc.CallInfo, claim wire.HistoryClaim) 
 	}
 	b.rollback.refusalCount.Add(1)
 	if b.rollback.firstMissingRevision.CompareAndSwap(0, claim.Revision) {
-		b.options.Logger.Error("a client has seen a revision that the cluster lacks, so the data may have been rolled back",
-			"clientRevision", claim.Revision, "revision", revision, "host", wire.GetOriginHost(info), "action", health.RollbackAction)
+		b.options.Logger.Error("a client has seen a revision that the cluster lacks: its data was rolled back",
+			"clientRevision", claim.Revision, "revision", revision, "host", wire.GetOriginHost(info),
+			"action", health.RollbackAction)
 	}
 	failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_HISTORY_ROLLED_BACK}
-	return failure.NewError("quorate: cluster %x is at revision %d, but the caller has seen revision %d: its data was rolled back; %s",
-		b.clusterID, revision, claim.Revision, health.RollbackAction)
+	return failure.NewError("quorate: cluster %x is at revision %d, but the caller has seen revision %d: "+
+		"its data was rolled back; %s", b.clusterID, revision, claim.Revision, health.RollbackAction)
 }

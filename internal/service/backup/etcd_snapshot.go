@@ -37,7 +37,8 @@ func readEtcdSnapshot(file *os.File, choice fsm.AmbiguousChoice) (*fsm.Machine, 
 	machine := fsm.New()
 	return machine, database.View(func(transaction *bbolt.Tx) error {
 		// Auth is last, because the leases are granted without credentials.
-		err := errors.Join(importKeys(transaction, machine.GetStore(), choice), importLeases(transaction, machine), importAuth(transaction, machine))
+		err := errors.Join(importKeys(transaction, machine.GetStore(), choice),
+			importLeases(transaction, machine), importAuth(transaction, machine))
 		if err == nil {
 			machine.AttachImportedKeys()
 		}
@@ -118,7 +119,8 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 	return err
 }
 
-// resolveAmbiguousKeys applies choice to those keys, whose creation is compacted, that no later version shows to be contenders.
+// resolveAmbiguousKeys applies choice to the keys whose creation is compacted,
+// except those that a later version shows to be contenders.
 func resolveAmbiguousKeys(store *mvcc.Store, keys []string, choice fsm.AmbiguousChoice) error {
 	var ambiguous []kv.KeyValue
 	for _, key := range keys {

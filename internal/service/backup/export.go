@@ -31,8 +31,11 @@ const keysPerTransaction = 1000
 
 // ExportState writes machine's keys, leases, users and roles to path as a snapshot of etcd with a compacted history.
 // It returns the revision at which etcd continues, which is at least revision.
-// Unless keepsLocks is set, it ends the former locks as a restore does. etcd has no unrenewable leases, so each gets a new ID.
-func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, keepsLocks bool, path string) (int64, error) {
+// Unless keepsLocks is set, it ends the former locks as a restore does.
+// etcd has no unrenewable leases, so each gets a new ID.
+func ExportState(
+	ctx context.Context, machine *fsm.Machine, revision int64, keepsLocks bool, path string,
+) (int64, error) {
 	if err := checkRevision(machine.GetStore(), revision, false); err != nil {
 		return 0, err
 	}
@@ -47,7 +50,8 @@ func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, keep
 		if err != nil {
 			return err
 		}
-		err = errors.Join(exportKeys(ctx, database, machine, leaseIDs), database.Update(func(transaction *bbolt.Tx) error {
+		keyErr := exportKeys(ctx, database, machine, leaseIDs)
+		err = errors.Join(keyErr, database.Update(func(transaction *bbolt.Tx) error {
 			writer := &bucketWriter{transaction: transaction}
 			// etcd's revision is at least that of its last compaction.
 			writer.putValue("meta", []byte("scheduledCompactRev"), encodeRevisionKey(revision, 0))

@@ -47,7 +47,9 @@ func ListLongLeases(machine *fsm.Machine, delay time.Duration) (leases []LongLea
 		}
 		return len(ttlSecondsByID) > 0
 	})
-	slices.SortStableFunc(leases, func(left, right LongLease) int { return cmp.Compare(right.TTLSeconds, left.TTLSeconds) })
+	slices.SortStableFunc(leases, func(left, right LongLease) int {
+		return cmp.Compare(right.TTLSeconds, left.TTLSeconds)
+	})
 	return leases
 }
 

@@ -15,7 +15,8 @@ import (
 
 func TestRestoreDelayFollowsHolderTTLWithinBounds(t *testing.T) {
 	t.Parallel()
-	for ttlSeconds, expected := range map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 3600: 5 * time.Minute} {
+	delaysByTTL := map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 3600: 5 * time.Minute}
+	for ttlSeconds, expected := range delaysByTTL {
 		machine := newMachineWithLeases(t, 0)
 		requireApplied(t, machine, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
 		requireApplied(t, machine, fsm.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
@@ -42,8 +43,9 @@ func TestExportEndsLocksAndReplacesLeaseIDs(t *testing.T) {
 	revision := testutil.RequireResult(ExportState(t.Context(), source, 100, false, path))(t)
 	store := testutil.RequireResult(readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), ""))(t).GetStore()
 	tryLock, _, _ := store.GetLatest([]byte("try-lock"))
-	if store.GetSizes().KeyCount != 1 || tryLock.CreateRevision <= 100 || tryLock.ModRevision > revision || tryLock.Lease <= 1 {
-		t.Errorf("the export has %d keys and %+v, expected only that key, with another lease and a revision from 101 to %d",
+	if store.GetSizes().KeyCount != 1 || tryLock.CreateRevision <= 100 ||
+		tryLock.ModRevision > revision || tryLock.Lease <= 1 {
+		t.Errorf("the export has %d keys and %+v, expected that key with a new lease and a revision of 101 to %d",
 			store.GetSizes().KeyCount, tryLock, revision)
 	}
 }

@@ -15,8 +15,11 @@ import (
 	"quorate/internal/testutil"
 )
 
-// importKeyHistory imports the key lock/a, which has had leaseIDs in turn since its creation at createRevision. The history starts at revision 10.
-func importKeyHistory(t *testing.T, choice fsm.AmbiguousChoice, createRevision int64, leaseIDs ...int64) (isContender bool, err error) {
+// importKeyHistory imports the key lock/a, which has had leaseIDs in turn since its creation at createRevision.
+// The history starts at revision 10.
+func importKeyHistory(
+	t *testing.T, choice fsm.AmbiguousChoice, createRevision int64, leaseIDs ...int64,
+) (isContender bool, err error) {
 	t.Helper()
 	key, path := []byte("lock/a"), filepath.Join(t.TempDir(), "etcd.db")
 	database := testutil.RequireResult(bbolt.Open(path, 0o600, nil))(t)
@@ -75,7 +78,8 @@ func TestImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
 		{5, []int64{0xb, 0}, false},
 		{11, []int64{0xa, 0xb, 0xb}, false},
 	} {
-		if testutil.RequireResult(importKeyHistory(t, "", test.createRevision, test.leaseIDs...))(t) != test.isContender {
+		isContender := testutil.RequireResult(importKeyHistory(t, "", test.createRevision, test.leaseIDs...))(t)
+		if isContender != test.isContender {
 			t.Errorf("%+v: the imported key has the opposite status", test)
 		}
 	}
@@ -83,7 +87,8 @@ func TestImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
 
 func TestImportNeedsChoiceForKeyWhoseCreationIsCompacted(t *testing.T) {
 	t.Parallel()
-	if _, err := importKeyHistory(t, "", 5, 0xb, 0xc); err == nil || !strings.Contains(err.Error(), `"lock/a" with lease c`) {
+	_, err := importKeyHistory(t, "", 5, 0xb, 0xc)
+	if err == nil || !strings.Contains(err.Error(), `"lock/a" with lease c`) {
 		t.Errorf("the import without a choice returned %v, expected a list with lock/a", err)
 	}
 	for choice, expected := range map[fsm.AmbiguousChoice]bool{fsm.AmbiguousAsLocks: true, fsm.AmbiguousAsData: false} {

@@ -27,7 +27,8 @@ func TestImportRefusesKeyWhoseLeaseIsMissing(t *testing.T) {
 		return writer.err
 	}))
 	testutil.RequireNoError(t, database.Close())
-	if _, err := readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), fsm.AmbiguousAsData); err == nil || !strings.Contains(err.Error(), `"orphan" has the lease abc`) {
+	_, err := readEtcdSnapshot(testutil.RequireResult(os.Open(path))(t), fsm.AmbiguousAsData)
+	if err == nil || !strings.Contains(err.Error(), `"orphan" has the lease abc`) {
 		t.Fatalf("readEtcdSnapshot returned %v, expected an error that names the key and its lease", err)
 	}
 }

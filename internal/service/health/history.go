@@ -30,7 +30,8 @@ func listRestoreDelay(members []Member) []Problem {
 		return nil
 	}
 	return []Problem{{
-		fmt.Sprintf("the cluster was restored, and refuses new locks and leased keys for another %.0f s", math.Ceil(seconds)),
+		fmt.Sprintf("the cluster was restored, and refuses new locks and leased keys for another %.0f s",
+			math.Ceil(seconds)),
 		"wait: lock holders of the former cluster may still run",
 	}}
 }

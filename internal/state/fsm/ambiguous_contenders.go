@@ -40,7 +40,8 @@ func (c AmbiguousChoice) SelectContenders(ambiguous []kv.KeyValue) ([]kv.KeyValu
 		fmt.Fprintf(&list, "\n  %.100q with lease %x", stored.Key, stored.Lease)
 	}
 	return nil, fmt.Errorf("%d keys may be data, or lock holders that moved to another lease. "+
-		"Pass --ambiguous-contenders=data if none is a holder, or =locks to let each block its lock until it is deleted:%s",
+		"Pass --ambiguous-contenders=data if none is a holder, "+
+		"or =locks to let each block its lock until it is deleted:%s",
 		len(ambiguous), list.String())
 }
 

@@ -70,7 +70,8 @@ func (m *Machine) EndFormerLocks(delay time.Duration) {
 	var retainedKeys []kv.KeyValue
 	transaction := m.store.Begin()
 	for _, stored := range keys {
-		if coord.IsContender(&stored) || (contenderKeys[string(stored.Value)] && isGuardOrMarker(stored.Key, stored.Value)) {
+		belongsToContender := contenderKeys[string(stored.Value)] && isGuardOrMarker(stored.Key, stored.Value)
+		if coord.IsContender(&stored) || belongsToContender {
 			m.releaseQuota(transaction, stored.Key, nil)
 		} else {
 			retainedKeys = append(retainedKeys, stored)

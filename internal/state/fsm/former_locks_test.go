@@ -67,7 +67,8 @@ func TestRestoreDeletesContendersAndRenumbersLeasedKeys(t *testing.T) {
 	for _, key := range expectedKeys {
 		before, after := m.getStoredKey(key), restored.getStoredKey(key)
 		isRenumbered := after.CreateRevision > restoredRevision && after.ModRevision > restoredRevision
-		if isRenumbered != (before.Lease != 0) || after.Lease != before.Lease || !slices.Equal(after.Value, before.Value) {
+		if isRenumbered != (before.Lease != 0) || after.Lease != before.Lease ||
+			!slices.Equal(after.Value, before.Value) {
 			t.Errorf("%+v was restored as %+v, expected new revisions only with a lease", before, after)
 		}
 	}

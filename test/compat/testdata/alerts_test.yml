@@ -15,6 +15,16 @@ tests:
         eval_time: 7m
         exp_samples:
           - {labels: '{alertname="QuorateClusterUnavailable"}', value: 1}
+  - name: one refusal for a rollback is critical, and stays so
+    interval: 1m
+    input_series:
+      - {series: 'quorate_rollback_refusals_total{job="quorate",instance="n1"}', values: 0x2 1x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="QuorateHistoryRolledBack"}', value: 1}
   - name: worker turnover is not a mass expiry
     interval: 30s
     input_series:
