@@ -8,8 +8,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/wire"
 )
 
 // protectedKey is the one key for which a token's permission can be revoked.
@@ -51,6 +53,11 @@ func (m *model) commitEntry(entry func(*machine)) {
 
 // putKeys writes distinct keys in one revision, and returns it.
 func (w *world) putKeys(valueBytes int, keys ...string) int64 {
+	return w.putContenders(0, valueBytes, keys...)
+}
+
+// putContenders is putKeys with a contender's state. The state 0 is only for keys that have never had another.
+func (w *world) putContenders(state kv.ContenderState, valueBytes int, keys ...string) int64 {
 	m := w.model
 	m.revision++
 	m.commitTimes[m.revision] = w.now
@@ -60,12 +67,17 @@ func (w *world) putKeys(valueBytes int, keys ...string) int64 {
 		if previous != nil {
 			written.CreateRevision, written.Version = previous.CreateRevision, previous.Version+1
 		}
+		written.ProtoReflect().SetUnknown(wire.AppendExtension(nil, coordinationpb.ContenderStateField, uint64(state)))
 		m.values[key], m.events = written, append(m.events, &mvccpb.Event{Kv: written, PrevKv: previous})
 	}
 	m.commitEntry(func(target *machine) {
 		transaction := target.store.Begin()
 		for _, key := range keys {
-			transaction.Put([]byte(key), value, 0)
+			if state == 0 {
+				transaction.Put([]byte(key), value, 0)
+			} else {
+				transaction.PutContender([]byte(key), value, 0, 0, state)
+			}
 		}
 		transaction.Commit()
 	})

@@ -61,7 +61,11 @@ func (r *replica) applyEntries(maxCount int) {
 	log := r.world.model.log
 	for endCount := min(r.appliedCount+maxCount, len(log)); r.appliedCount < endCount; r.appliedCount++ {
 		log[r.appliedCount](r.machine)
-		r.hub.NotifyChange(nil)
+		if r.store.GetLastGrantRevision() == r.store.GetRevision() {
+			r.hub.NotifyGrant(nil)
+		} else {
+			r.hub.NotifyChange(nil)
+		}
 	}
 	for hasMore := !r.defersMaintenance; hasMore; {
 		hasMore = r.store.ReclaimMemory()
