@@ -4,32 +4,42 @@ package locks
 // after its lease, so a second contender of one lock needs another. It is used in callbacks of the client's shard.
 type leasePool[Lease any] struct {
 	leases []*Lease
-	// usage holds the pairs of a lease and a lock that have a contender.
-	usage map[leaseUse[Lease]]struct{}
+	// usage has an entry for each lock with a contender of this client.
+	usage map[*lockState]leaseUsage[Lease]
 }
 
-type leaseUse[Lease any] struct {
-	lease *Lease
-	lock  *lockState
+// leaseUsage says that a lock's contenders have the first takenCount leases of the pool, except for those returned.
+type leaseUsage[Lease any] struct {
+	takenCount int
+	returned   []*Lease
 }
 
-// takeLease returns the first lease without a contender of lock, which is a new zero value if all have one.
-func (p *leasePool[Lease]) takeLease(lock *lockState) *Lease {
+// takeLease returns a lease without a contender of lock, which is a new zero value if all have one.
+func (p *leasePool[Lease]) takeLease(lock *lockState) (lease *Lease) {
 	if p.usage == nil {
-		p.usage = map[leaseUse[Lease]]struct{}{}
+		p.usage = map[*lockState]leaseUsage[Lease]{}
 	}
-	for index := 0; ; index++ {
-		if index == len(p.leases) {
+	usage := p.usage[lock]
+	if lastIndex := len(usage.returned) - 1; lastIndex >= 0 {
+		lease = usage.returned[lastIndex]
+		usage.returned = usage.returned[:lastIndex]
+	} else {
+		if usage.takenCount == len(p.leases) {
 			p.leases = append(p.leases, new(Lease))
 		}
-		use := leaseUse[Lease]{p.leases[index], lock}
-		if _, isUsed := p.usage[use]; !isUsed {
-			p.usage[use] = struct{}{}
-			return use.lease
-		}
+		lease = p.leases[usage.takenCount]
+		usage.takenCount++
 	}
+	p.usage[lock] = usage
+	return lease
 }
 
 func (p *leasePool[Lease]) returnLease(lease *Lease, lock *lockState) {
-	delete(p.usage, leaseUse[Lease]{lease, lock})
+	usage := p.usage[lock]
+	if len(usage.returned)+1 == usage.takenCount {
+		delete(p.usage, lock)
+		return
+	}
+	usage.returned = append(usage.returned, lease)
+	p.usage[lock] = usage
 }
