@@ -67,6 +67,22 @@ func duplicateEvents(marker string) *tamperer {
 	return tamperEvents(marker, func(_, _ int, event *mvccpb.Event) []*mvccpb.Event { return []*mvccpb.Event{event, event} })
 }
 
+// replayHostEvents replaces each response with a host's events by the first one of its group of calls, byte for byte.
+func replayHostEvents(getGroup func(callID int) int) *tamperer {
+	firstResponses := map[int]*pb.WatchResponse{}
+	return tamperResponses(func(callID int, response *pb.WatchResponse) {
+		if len(response.Events) == 0 || !bytes.Contains(response.Events[0].Kv.Key, []byte("/host/")) {
+			return
+		}
+		group := getGroup(callID)
+		if firstResponses[group] == nil {
+			firstResponses[group] = proto.CloneOf(response)
+		}
+		response.Header = firstResponses[group].Header
+		response.Events = firstResponses[group].Events
+	})
+}
+
 func corruptEvents(marker string) *tamperer {
 	return tamperEvents(marker, func(_, _ int, event *mvccpb.Event) []*mvccpb.Event {
 		event.Kv.Value[0]++
@@ -155,6 +171,10 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 			}
 		})},
 		{name: "duplicate event", workload: newSmallFleet(), fault: duplicateEvents("/host/"), expected: report.WatchOrder},
+		{name: "repeated message", workload: newSmallFleet(), expected: report.WatchOrder,
+			fault: replayHostEvents(func(callID int) int { return callID })},
+		{name: "misrouted message", workload: newSmallFleet(), expected: report.WrongValue,
+			fault: replayHostEvents(func(int) int { return 0 })},
 		{name: "corrupt event", workload: newSmallFleet(), fault: corruptEvents("/host/"), expected: report.WrongValue},
 		{name: "skipped lock event", workload: newSmallFleet(), fault: dropEvents("/lock/", 2, 2), expected: report.WatchGap},
 		{name: "skipped lock tenure", workload: newSmallFleet(), fault: dropEvents("/lock/", 2, 3), expected: report.WatchGap},

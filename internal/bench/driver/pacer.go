@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// maxSendsPerFlush bounds how long a request waits for the encoding of later ones when the pacer is behind.
-	maxSendsPerFlush = 16
-	// maxFlushesPerPoll lets the sends catch up after a burst of responses, but does not starve the responses.
-	maxFlushesPerPoll = 8
+	// maxSendsPerPoll lets the sends catch up after a burst of responses, but does not starve the responses.
+	// They share one flush, so a pacer that is behind makes fewer socket writes per request.
+	maxSendsPerPoll = 128
 	// minPacerSleep is the shortest wait worth a sleep. A shorter one is spent polling: on a virtual machine
 	// a wake-up costs tens of microseconds, and on loopback the server pays for it (journal/load-generator.md).
 	minPacerSleep = 200 * time.Microsecond
@@ -28,32 +27,29 @@ func (s *Shard) runPacer(ctx context.Context) {
 	loop := s.Run.Options.Threads.BindPoller(s.Index)
 	var flushQueue rpc.FlushQueue
 	var flushTime time.Duration
-	for flushCount := 1; ctx.Err() == nil; flushCount++ {
+	for ctx.Err() == nil {
 		s.lockShard(&flushQueue)
 		for _, scheduledTime := range s.sentTimes {
 			s.recorder.RecordLatency(report.SendLag, flushTime-scheduledTime, 1)
 		}
 		s.sentTimes = s.sentTimes[:0]
 		wakeTime := s.runDueWork()
-		isBehind := wakeTime <= s.Now
 		s.unlockShard()
 		flushQueue.Flush()
 		flushTime = clock.ReadMonotonic()
 		loop.YieldIfDue(flushTime)
-		switch timeout := wakeTime - flushTime; {
-		case isBehind && flushCount%maxFlushesPerPoll != 0:
-		case timeout < minPacerSleep:
-			s.poller.Poll(&flushQueue, 0)
-		default:
-			s.poller.Poll(&flushQueue, timeout)
+		timeout := wakeTime - flushTime
+		if timeout < minPacerSleep {
+			timeout = 0
 		}
+		s.poller.Poll(&flushQueue, timeout)
 	}
 }
 
 // runDueWork runs the timers and arrivals that are due, and returns when to run it again. Timers go first:
 // they renew leases and reopen streams, which no real client delays for the backlog of other clients.
 func (s *Shard) runDueWork() time.Duration {
-	for range maxSendsPerFlush {
+	for range maxSendsPerPoll {
 		dueTime, isTimer := s.Now+maxPacerSleep, false
 		if s.IsLoading && s.arrivals.send != nil {
 			dueTime = min(dueTime, s.arrivals.nextTime)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,11 @@ type Run struct {
 	// ctx ends when the workload has returned; goroutines then exit.
 	ctx        context.Context
 	goroutines sync.WaitGroup
-	endpoints  *endpointSet
+	// checkers run until pacersStopped is closed, because a shard can wait for its Checker.
+	checkers      sync.WaitGroup
+	checkerShards []*Shard
+	pacersStopped chan struct{}
+	endpoints     *endpointSet
 	// hostDialers is parallel to Options.Hosts. dialer serves everything else.
 	hostDialers []*dialer
 	dialer      *dialer
@@ -65,6 +70,9 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 	// The pacers own the pollers, which must outlive every connection.
 	var pacers sync.WaitGroup
 	pacerLifetime, stopPacers := context.WithCancel(context.WithoutCancel(ctx))
+	run.pacersStopped = make(chan struct{})
+	defer run.checkers.Wait()
+	defer close(run.pacersStopped)
 	defer pacers.Wait()
 	defer stopPacers()
 	defer run.goroutines.Wait()
@@ -171,8 +179,8 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
+	r.collectMeasurements(report.NewRecorder())
 	r.VisitShards(func(shard *Shard) {
-		shard.recorder.Reset()
 		shard.IsLoading = true
 		startLoad(shard)
 	})
@@ -242,7 +250,7 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 // collectMeasurements replaces the content of recorder with what the shards recorded since the last call.
 func (r *Run) collectMeasurements(recorder *report.Recorder) (outstandingCount int) {
 	recorder.Reset()
-	for _, shard := range r.Shards {
+	for _, shard := range slices.Concat(r.Shards, r.checkerShards) {
 		shard.RunFunction(func() {
 			shard.recorder, r.spare = r.spare, shard.recorder
 			outstandingCount += shard.outstandingCount

@@ -39,14 +39,16 @@ func (f *fleet) checkFinalState(ctx context.Context) error {
 		}
 	})
 	f.run.WaitUntilZero(ctx, f.run.Options.DrainTimeout, func(shard *driver.Shard) int {
+		f.shards[shard.Index].checker.CheckAllItems()
 		incomplete[shard.Index] = slices.DeleteFunc(incomplete[shard.Index], func(w *watcher) bool { return w.findIncompleteWatch(&state) < 0 })
 		return len(incomplete[shard.Index])
 	})
 	f.visitShards(func(shard *fleetShard) {
+		shard.checker.CheckAllItems()
 		for _, w := range incomplete[shard.Index] {
 			if watchIndex := w.findIncompleteWatch(&state); watchIndex >= 0 {
 				shard.ReportViolation(report.WatchIncomplete, "watch of %q at revision %d lacks changes up to revision %d",
-					w.getRange(watchIndex).Key, w.cursors[watchIndex].revision, w.getKnownRevision(watchIndex))
+					w.getRange(watchIndex).Key, w.progress.cursors[watchIndex].revision, w.getKnownRevision(watchIndex))
 			}
 		}
 	})
@@ -79,15 +81,15 @@ func (w *watcher) findIncompleteWatch(state *finalState) int {
 		return -1
 	}
 	for class, versions := range state.versions {
-		cursor := &w.cursors[class]
+		cursor := &w.progress.cursors[class]
 		for offset, version := range cursor.versions {
 			if version < versions[cursor.firstIndex+offset] {
 				return class
 			}
 		}
 	}
-	cursor := &w.cursors[lockWatch]
-	hasWrongHolder := cursor.revision <= state.lockRevision && w.lockToken != state.lockTokens[cursor.firstIndex]
+	cursor := &w.progress.cursors[lockWatch]
+	hasWrongHolder := cursor.revision <= state.lockRevision && w.progress.lockToken != state.lockTokens[cursor.firstIndex]
 	if hasWrongHolder || cursor.revision < w.getKnownRevision(lockWatch) {
 		return lockWatch
 	}

@@ -167,6 +167,7 @@ func (f *fleet) revokeLeases(ctx context.Context) {
 		for index := range shard.workers {
 			shard.workers[index].watcher.stopWatches()
 		}
+		shard.checker.CheckAllItems()
 		leaseIDs = shard.registry.endLeases(leaseIDs)
 	})
 	f.run.RevokeLeases(ctx, leaseIDs)

@@ -143,7 +143,7 @@ func (a *lockAttempt) completeAcquisition(response *codec.Response) {
 	if lock.isStillHeld(a.known.heldToken, s.Now) {
 		s.ReportViolation(report.LockExclusion, "lock %d: acquired with token %d while token %d holds it", a.lockIndex, a.token, a.known.heldToken)
 	}
-	s.recordLockChange(a.lockIndex, lockChange{revision: a.token, previousRevision: a.token - 1})
+	s.fleet.recordLockChange(a.lockIndex, lockChange{revision: a.token, previousRevision: a.token - 1})
 	// An answer that arrives after the lease may have ended must not overwrite a later holder.
 	if s.Now < a.lease.earliestExpiry {
 		lock.heldToken.Store(0)
@@ -189,7 +189,7 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 	if response.DeletedCount != 1 {
 		s.ReportViolation(report.Fencing, "lock %d: release with token %d deleted %d keys", a.lockIndex, a.token, response.DeletedCount)
 	}
-	s.recordLockChange(a.lockIndex, lockChange{revision: response.Revision, previousRevision: a.token, isDelete: true, isClaimedByHolder: true})
+	s.fleet.recordLockChange(a.lockIndex, lockChange{revision: response.Revision, previousRevision: a.token, isDelete: true, isClaimedByHolder: true})
 	if s.releaseCount++; s.releaseCount%staleReleaseInterval == 1 && a.lease.state == leaseLive {
 		a.step, a.scheduledTime = stepStaleRelease, s.Now
 		a.sendRelease()

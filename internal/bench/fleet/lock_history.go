@@ -121,8 +121,8 @@ func (h *lockHistory) addChange(change lockChange) (violation report.Violation, 
 
 // recordLockChange checks change against the lock's history. For a delete, it
 // returns the scheduled time of the release, or 0 if this process did not send one.
-func (s *fleetShard) recordLockChange(lockIndex int, change lockChange) (releaseTime time.Duration) {
-	lock := &s.fleet.locks[lockIndex]
+func (f *fleet) recordLockChange(lockIndex int, change lockChange) (releaseTime time.Duration) {
+	lock := &f.locks[lockIndex]
 	lock.mutex.Lock()
 	violation, conflictingRevision := lock.history.addChange(change)
 	if change.isDelete {
@@ -132,10 +132,11 @@ func (s *fleetShard) recordLockChange(lockIndex int, change lockChange) (release
 	}
 	lock.mutex.Unlock()
 	if violation != "" {
-		s.ReportViolation(violation, "lock %d: the change at revision %d (delete: %t), reported as the next after %d, contradicts the one at %d",
+		f.run.Findings.ReportViolation(violation,
+			"lock %d: the change at revision %d (delete: %t), reported as the next after %d, contradicts the one at %d",
 			lockIndex, change.revision, change.isDelete, change.previousRevision, conflictingRevision)
 	}
-	s.fleet.lockKeys.KnownRevisions[lockIndex].StoreIfGreater(change.revision)
+	f.lockKeys.KnownRevisions[lockIndex].StoreIfGreater(change.revision)
 	return releaseTime
 }
 

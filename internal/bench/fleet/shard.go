@@ -19,6 +19,10 @@ type fleetShard struct {
 	extraLeases  []*lease
 	releaseCount int
 
+	checker *driver.Checker[delivery]
+	// checkedMessages is indexed by watch ID.
+	checkedMessages [watchCount]checkedMessage
+
 	reads        driver.Pool[readRequest]
 	lockAttempts driver.Pool[lockAttempt]
 }
@@ -39,6 +43,7 @@ func newFleetShard(f *fleet, shard *driver.Shard) *fleetShard {
 			s.workers[index].link = s.workers[index-1].link
 		}
 	}
+	s.checker = driver.NewChecker(shard, f.checkDelivery)
 	s.registry = newRegistry(s)
 	return s
 }
