@@ -67,7 +67,9 @@ func checkEarlierData(t *testing.T, binary string) {
 		directory := t.TempDir()
 		runProgram(t, ".", "tar", "-xzf", fmt.Sprintf("../upgrade/testdata/version%d.tar.gz", version), "-C", directory)
 		for source, description := range map[string]string{"backup": "snapshot.txt", "snapshot": "snapshot.txt", "log-only": "log-only.txt"} {
-			expected := "wrote " + runProgram(t, directory, "grep", "-oE", "^[0-9]+ keys", description)
+			// The description lists the keys of locks separately, of which a restore keeps only the try-lock.
+			const countKeys = `NR == 1 { count = $1 } $1 == "locks/try" { count++ } END { print "wrote", count, "keys" }`
+			expected := runProgram(t, directory, "awk", countKeys, description)
 			if output := runProgram(t, directory, binary, "snapshot", "restore", source, "--data-dir", source+".restored"); !strings.Contains(output, expected) {
 				t.Errorf("restore of %s of version %d printed %q, expected %q", source, version, output, expected)
 			}

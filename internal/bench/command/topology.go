@@ -28,7 +28,7 @@ func newTopologyFlags(config *topology.Config) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.StringVar((*string)(&config.Kind), "topology", "", "direct, aggregated (hosts use rack proxies) or deployed (workers use their host's proxy)")
 	flags.BoolVar(&config.UsesAuth, "auth", false, "enable auth in the cluster, and create a user per host (default true with --topology and TLS)")
-	flags.StringVar((*string)(&config.Login), "login", string(topology.CertificateLogin), "how a host behind a proxy authenticates: certificate, or password for etcd and version 1 clusters")
+	flags.StringVar((*string)(&config.Login), "login", string(topology.CertificateLogin), "how a host behind a proxy authenticates: certificate, or password for etcd")
 	flags.IntVar(&config.RackProxyCount, "proxies", topology.AutomaticRackProxyCount, "rack proxies; -1 is one per 100 hosts, at most 100")
 	flags.StringVar(&config.RackProxy, "rack-proxy", "", "'PATH [FLAG...]' of the rack proxies: quorate, etcd or relay (default the system's program)")
 	flags.StringVar(&config.HostProxy, "host-proxy", "", "the same, for the host proxies")
