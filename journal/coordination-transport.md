@@ -47,7 +47,7 @@ Handover in ms, with 600 locks, 7 waiters each and a hold of 100 ms (about 5,800
 | Direct | 1.7, 1.6, 2.0 | 12, 8, 26 | 1.5, 1.4, 1.4 | 8, 7, 10 |
 | Two tiers | 7.6, 6.9, 6.6 | 20, 27, 13 | 2.3, 2.7, 3.3 | 13, 12, 12 |
 
-It costs packets: the proxies' CPU per grant rose from 108-125 µs to 131-146 µs. Directly the gain is small, because
+It costs packets: the proxies' CPU per grant rose from 108-125 µs to 131-146 µs. Directly the gain is small, probably because
 the cancellation of each finished waiter's watch already ends the pause.
 
 ## A watch for each acquisition

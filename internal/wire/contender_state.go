@@ -42,7 +42,8 @@ func appendEventKeyValue(buffer []byte, number byte, keyValue *kv.KeyValue) []by
 // decodeContenderState keeps the varint within one byte.
 func decodeContenderState(value uint64) kv.ContenderState { return kv.ContenderState(min(value, 0x7f)) }
 
-// MayHaveContenderState is false if none of events, the results of AppendEvent, has a kv.ContenderState. It decodes nothing.
+// MayHaveContenderState is false if none of events, the results of AppendEvent, has a kv.ContenderState.
+// It decodes nothing.
 func MayHaveContenderState(events []byte) bool {
 	return bytes.Contains(events, encodedContenderStateTag)
 }

@@ -131,7 +131,8 @@ func (r *FeedRequest) Decode(message []byte) error {
 		NeedsBarrier: m.integers[7] != 0, IsKnownCaller: m.integers[8] != 0,
 		FetchID: m.integers[9], From: kv.Position{Revision: m.integers[10], EventIndex: m.integers[11]},
 		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0, IsBulk: m.integers[15] != 0,
-		AllowsGaps: m.integers[16] != 0, TokenProof: decodeTokenProof(m.strings[17]), OmitsContenderState: m.integers[18] != 0,
+		AllowsGaps: m.integers[16] != 0, TokenProof: decodeTokenProof(m.strings[17]),
+		OmitsContenderState: m.integers[18] != 0,
 	}
 	if r.Kind == FeedFetch && (r.FetchID == 0 || r.From.Revision <= 0 || r.From.EventIndex < 0) {
 		return ErrMalformed

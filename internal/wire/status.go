@@ -41,7 +41,8 @@ func DecodeStatus(data []byte) error {
 	decoded := status.New(codes.Code(data[0]&^detailsFlag), string(scanner.ReadBytes())).Proto()
 	for len(scanner.Remaining) > 0 && !scanner.IsMalformed {
 		// ErrorProto copies the value.
-		decoded.Details = append(decoded.Details, &anypb.Any{TypeUrl: string(scanner.ReadBytes()), Value: scanner.ReadBytes()})
+		decoded.Details = append(decoded.Details, &anypb.Any{TypeUrl: string(scanner.ReadBytes()),
+			Value: scanner.ReadBytes()})
 	}
 	if scanner.IsMalformed {
 		return ErrMalformed

@@ -33,7 +33,8 @@ func TestCommandsExecuteOnceAcrossFailovers(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	host, racks := startTiers(c)
 	conn := dialWithoutRetries(t, host.ClientAddress)
-	leaseID := testutil.RequireResult(pb.NewLeaseClient(conn).LeaseGrant(newContext(t), &pb.LeaseGrantRequest{TTL: 600}))(t).ID
+	leaseID := testutil.RequireResult(pb.NewLeaseClient(conn).LeaseGrant(newContext(t),
+		&pb.LeaseGrantRequest{TTL: 600}))(t).ID
 	var cycleCount atomic.Int64
 	var isStopped atomic.Bool
 	workers, ctx := errgroup.WithContext(t.Context())
@@ -47,7 +48,10 @@ func TestCommandsExecuteOnceAcrossFailovers(t *testing.T) {
 	}
 	waitForCycles := func() {
 		expectedCount := cycleCount.Load() + 200
-		testutil.WaitUntil(t, "commands succeed", func() bool { return cycleCount.Load() >= expectedCount || ctx.Err() != nil })
+		testutil.WaitUntil(t, "commands succeed", func() bool {
+			return cycleCount.Load() >= expectedCount ||
+				ctx.Err() != nil
+		})
 	}
 	waitForCycles()
 	findUpstream(host, racks).Kill()

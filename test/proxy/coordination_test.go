@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -35,7 +36,8 @@ type jsonConn struct {
 }
 
 func (c jsonConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	name := strings.NewReplacer("RaiseEpoch", "raise_epoch", "ListContenders", "list_contenders").Replace(path.Base(method))
+	name := strings.NewReplacer("RaiseEpoch", "raise_epoch", "ListContenders",
+		"list_contenders").Replace(path.Base(method))
 	body, err := protojson.Marshal(request.(proto.Message))
 	if err != nil {
 		return err
@@ -44,7 +46,8 @@ func (c jsonConn) Invoke(ctx context.Context, method string, request, response a
 }
 
 func (c jsonConn) postDocument(ctx context.Context, name string, body []byte, response proto.Message) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.GetURL("/v3/coordination/"+name), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.GetURL("/v3/coordination/"+name),
+		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -78,7 +81,9 @@ type coordinationCaller struct {
 }
 
 // runOnEveryPath starts a cluster with auth, and runs test over gRPC and JSON, on a replica and behind two proxies.
-func runOnEveryPath(t *testing.T, flags []string, prepare func(*cluster.Cluster), test func(coordinationCaller)) *cluster.Replica {
+func runOnEveryPath(
+	t *testing.T, flags []string, prepare func(*cluster.Cluster), test func(coordinationCaller),
+) *cluster.Replica {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: flags})
 	root, ctx := c.NewClient(), newContext(t)
 	for _, user := range []string{"root", "worker"} {
@@ -86,17 +91,20 @@ func runOnEveryPath(t *testing.T, flags []string, prepare func(*cluster.Cluster)
 		testutil.RequireResult(root.RoleAdd(ctx, user))(t)
 		testutil.RequireResult(root.UserGrantRole(ctx, user, user))(t)
 	}
-	testutil.RequireResult(root.RoleGrantPermission(ctx, "worker", "own/", "own0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
+	testutil.RequireResult(root.RoleGrantPermission(ctx, "worker", "own/", "own0",
+		clientv3.PermissionType(clientv3.PermReadWrite)))(t)
 	prepare(c)
 	testutil.RequireResult(root.AuthEnable(ctx))(t)
 	token := testutil.RequireResult(root.Authenticate(ctx, "worker", "password"))(t).Token
 	host, _ := startTiers(c)
 	for route, endpoint := range map[string]*cluster.Endpoint{"direct": &c.Replicas[0].Endpoint, "proxied": host} {
 		conn := dialWithoutRetries(t, endpoint.ClientAddress)
-		for protocol, transport := range map[string]grpc.ClientConnInterface{"grpc": conn, "json": jsonConn{endpoint: endpoint}} {
+		for protocol, transport := range map[string]grpc.ClientConnInterface{"grpc": conn,
+			"json": jsonConn{endpoint: endpoint}} {
 			t.Run(route+"-"+protocol, func(t *testing.T) {
 				ctx := metadata.AppendToOutgoingContext(newContext(t), rpctypes.TokenFieldNameGRPC, token)
-				test(coordinationCaller{cpb.NewCoordinationClient(transport), t, ctx, conn, []byte("own/" + route + "-" + protocol)})
+				test(coordinationCaller{cpb.NewCoordinationClient(transport), t, ctx, conn,
+					[]byte("own/" + route + "-" + protocol)})
 			})
 		}
 	}
@@ -109,9 +117,11 @@ func (c coordinationCaller) grantLease() int64 {
 
 func (c coordinationCaller) acquireLock(expected cpb.ContenderState) *cpb.Contender {
 	c.t.Helper()
-	request := &cpb.AcquireRequest{Name: c.name, Lease: c.grantLease(), Epoch: 1, Value: []byte("owner"), ChecksLossRevision: true}
+	request := &cpb.AcquireRequest{Name: c.name, Lease: c.grantLease(), Epoch: 1, Value: []byte("owner"),
+		ChecksLossRevision: true}
 	response := testutil.RequireResult(c.Acquire(c.ctx, request))(c.t)
-	if response.Contender.GetState() != expected || response.Header.GetRevision() != response.Contender.GetToken() || response.Header.ClusterId == 0 {
+	if response.Contender.GetState() != expected || response.Header.GetRevision() != response.Contender.GetToken() ||
+		response.Header.ClusterId == 0 {
 		c.t.Fatalf("Acquire returned %v, expected state %v", response, expected)
 	}
 	return response.Contender
@@ -121,7 +131,8 @@ func (c coordinationCaller) acquireLock(expected cpb.ContenderState) *cpb.Conten
 func (c coordinationCaller) watchStates(contender *cpb.Contender) (requireState func(cpb.ContenderState)) {
 	stream := testutil.RequireResult(pb.NewWatchClient(c.conn).Watch(c.ctx))(c.t)
 	create := &pb.WatchCreateRequest{Key: contender.Key, StartRevision: contender.Token}
-	testutil.RequireNoError(c.t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	testutil.RequireNoError(c.t, stream.Send(
+		&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
 	testutil.RequireResult(stream.Recv())(c.t)
 	return func(expected cpb.ContenderState) {
 		c.t.Helper()
@@ -161,15 +172,19 @@ func testEveryMethod(c coordinationCaller) {
 	requireState := c.watchStates(waiter)
 	requireState(cpb.ContenderState_CONTENDER_STATE_WAITING)
 
-	testutil.RequireResult(c.Proclaim(ctx, &cpb.ProclaimRequest{Key: holder.Key, Lease: holder.Lease, Epoch: 1, Token: holder.Token, Value: []byte("new")}))(t)
+	testutil.RequireResult(c.Proclaim(ctx, &cpb.ProclaimRequest{Key: holder.Key, Lease: holder.Lease, Epoch: 1,
+		Token: holder.Token, Value: []byte("new")}))(t)
 	newLease := c.grantLease()
-	testutil.RequireResult(c.Transfer(ctx, &cpb.TransferRequest{Key: holder.Key, Lease: holder.Lease, Epoch: 1, Token: holder.Token, NewLease: newLease}))(t)
+	testutil.RequireResult(c.Transfer(ctx, &cpb.TransferRequest{Key: holder.Key, Lease: holder.Lease, Epoch: 1,
+		Token: holder.Token, NewLease: newLease}))(t)
 	listed := testutil.RequireResult(c.ListContenders(ctx, &cpb.ListContendersRequest{Name: c.name}))(t).Contenders
-	if len(listed) != 2 || listed[0].Lease != newLease || string(listed[0].Value) != "new" || listed[1].Token != waiter.Token {
+	if len(listed) != 2 || listed[0].Lease != newLease || string(listed[0].Value) != "new" ||
+		listed[1].Token != waiter.Token {
 		t.Fatalf("the contenders are %v, expected the holder on lease %d and the waiter", listed, newLease)
 	}
 
-	if raised := testutil.RequireResult(c.RaiseEpoch(ctx, &cpb.RaiseEpochRequest{Lease: newLease, Epoch: 5}))(t); raised.Epoch != 5 {
+	raised := testutil.RequireResult(c.RaiseEpoch(ctx, &cpb.RaiseEpochRequest{Lease: newLease, Epoch: 5}))(t)
+	if raised.Epoch != 5 {
 		t.Errorf("RaiseEpoch returned %v", raised)
 	}
 	release := &cpb.ReleaseRequest{Key: holder.Key, Lease: newLease, Epoch: 4, Token: holder.Token}
@@ -193,7 +208,8 @@ func TestCoordinationWorksOnEveryPath(t *testing.T) {
 	t.Parallel()
 	replica := runOnEveryPath(t, nil, func(*cluster.Cluster) {}, testEveryMethod)
 	metrics := string(replica.FetchPage("/metrics"))
-	expectedLines := []string{`request_failures_total{code="Aborted",method="Release"} 4`, "lock_holders 4", "lock_waiters 0"}
+	expectedLines := []string{`request_failures_total{code="Aborted",method="Release"} 4`, "lock_holders 4",
+		"lock_waiters 0"}
 	for _, method := range []string{"Release", "Proclaim", "Transfer", "Break", "RaiseEpoch"} {
 		expectedLines = append(expectedLines, fmt.Sprintf("request_duration_seconds_count{method=%q} 4", method))
 	}
@@ -203,7 +219,8 @@ func TestCoordinationWorksOnEveryPath(t *testing.T) {
 		}
 	}
 	replica.Stop()
-	pattern := regexp.MustCompile(`INFO msg=audit action=lock.break user=worker host=\S+ via=\S+ lock=own/\S+ token=[1-9]\d* .*wasHeld=true`)
+	pattern := regexp.MustCompile(`INFO msg=audit action=lock.break user=worker host=\S+ via=\S+ ` +
+		`lock=own/\S+ token=[1-9]\d* .*wasHeld=true`)
 	if lines := pattern.FindAllString(replica.ReadLog(), -1); len(lines) != 4 {
 		t.Errorf("the audit lines are %q, expected 4", lines)
 	}
@@ -211,7 +228,9 @@ func TestCoordinationWorksOnEveryPath(t *testing.T) {
 
 func TestCoordinationRefusesInvalidRequests(t *testing.T) {
 	t.Parallel()
-	setQuota := func(c *cluster.Cluster) { testutil.RequireResult(c.RunQuorate("quota", "set", "own/small/", "1KiB"))(t) }
+	setQuota := func(c *cluster.Cluster) {
+		testutil.RequireResult(c.RunQuorate("quota", "set", "own/small/", "1KiB"))(t)
+	}
 	runOnEveryPath(t, nil, setQuota, func(c coordinationCaller) {
 		leaseID := c.grantLease()
 		for _, test := range []struct {
@@ -223,18 +242,23 @@ func TestCoordinationRefusesInvalidRequests(t *testing.T) {
 			{&cpb.AcquireRequest{Name: c.name}, codes.InvalidArgument, "lease"},
 			{&cpb.AcquireRequest{Name: c.name, Lease: leaseID + 1}, codes.NotFound, "lease"},
 			{&cpb.AcquireRequest{Name: []byte("foreign"), Lease: leaseID}, codes.PermissionDenied, "permission denied"},
-			{&cpb.AcquireRequest{Name: []byte("own/small/a"), Lease: leaseID, Value: make([]byte, 2<<10)}, codes.FailedPrecondition, "quota"},
-			{&cpb.AcquireRequest{Name: c.name, Lease: leaseID, Value: make([]byte, wire.MaxRequestBytes)}, codes.InvalidArgument, "too large"},
+			{&cpb.AcquireRequest{Name: []byte("own/small/a"), Lease: leaseID, Value: make([]byte, 2<<10)},
+				codes.FailedPrecondition, "quota"},
+			{&cpb.AcquireRequest{Name: c.name, Lease: leaseID, Value: make([]byte, wire.MaxRequestBytes)},
+				codes.InvalidArgument, "too large"},
 		} {
-			if _, err := c.Acquire(c.ctx, test.request); status.Code(err) != test.code || !strings.Contains(err.Error(), test.text) {
-				c.t.Errorf("Acquire of %q returned %v, expected %v with %q", test.request.Name, err, test.code, test.text)
+			_, err := c.Acquire(c.ctx, test.request)
+			if status.Code(err) != test.code || !strings.Contains(err.Error(), test.text) {
+				c.t.Errorf("Acquire of %q returned %v, expected %v with %q", test.request.Name, err, test.code,
+					test.text)
 			}
 		}
 		_, err := c.ListContenders(c.ctx, &cpb.ListContendersRequest{Name: []byte("foreign")})
 		c.requireFailure(err, codes.PermissionDenied, cpb.Failure_REASON_UNSPECIFIED)
 		_, err = c.ListContenders(c.ctx, &cpb.ListContendersRequest{})
 		c.requireFailure(err, codes.InvalidArgument, cpb.Failure_REASON_UNSPECIFIED)
-		if _, err = c.Renew(newContext(c.t), &cpb.RenewRequest{Lease: leaseID}); rpctypes.Error(err) != rpctypes.ErrUserEmpty { //nolint:errorlint // It is not wrapped.
+		_, err = c.Renew(newContext(c.t), &cpb.RenewRequest{Lease: leaseID})
+		if !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 			c.t.Errorf("Renew without a token returned %v", err)
 		}
 	})
@@ -245,13 +269,16 @@ func TestFullDatabaseRefusesAcquireButNotRelease(t *testing.T) {
 	runOnEveryPath(t, []string{"--quota", "1MiB"}, func(*cluster.Cluster) {}, func(c coordinationCaller) {
 		request := &cpb.AcquireRequest{Name: c.name, Lease: c.grantLease(), Value: make([]byte, 1<<20)}
 		holder := testutil.RequireResult(c.Acquire(c.ctx, request))(c.t).Contender
-		if listed := testutil.RequireResult(c.ListContenders(c.ctx, &cpb.ListContendersRequest{Name: c.name}))(c.t); len(listed.Contenders[0].Value) != 1<<20 {
+		listed := testutil.RequireResult(c.ListContenders(c.ctx, &cpb.ListContendersRequest{Name: c.name}))(c.t)
+		if len(listed.Contenders[0].Value) != 1<<20 {
 			c.t.Errorf("the listed value has %d bytes", len(listed.Contenders[0].Value))
 		}
-		if _, err := c.Acquire(c.ctx, &cpb.AcquireRequest{Name: []byte("own/other"), Lease: holder.Lease}); rpctypes.Error(err) != rpctypes.ErrNoSpace { //nolint:errorlint // It is not wrapped.
+		_, err := c.Acquire(c.ctx, &cpb.AcquireRequest{Name: []byte("own/other"), Lease: holder.Lease})
+		if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			c.t.Errorf("Acquire in a full database returned %v", err)
 		}
-		testutil.RequireResult(c.Release(c.ctx, &cpb.ReleaseRequest{Key: holder.Key, Lease: holder.Lease, Token: holder.Token}))(c.t)
+		testutil.RequireResult(c.Release(c.ctx, &cpb.ReleaseRequest{Key: holder.Key, Lease: holder.Lease,
+			Token: holder.Token}))(c.t)
 	})
 }
 
@@ -259,8 +286,8 @@ func TestCoordinationRefusesAmbiguousJSON(t *testing.T) {
 	t.Parallel()
 	conn := jsonConn{endpoint: &cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0].Endpoint}
 	for document, expected := range map[string]string{
-		`{"name": "YQ==", "token": 1, "imediately": true}`: "unknown field",
-		`{"name": "YQ==", "token": 1.7994001910711e+15}`:   "omits digits",
+		`{"name": "YQ==", "token": 1, "instantly": true}`: "unknown field",
+		`{"name": "YQ==", "token": 1.7994001910711e+15}`:  "omits digits",
 	} {
 		err := conn.postDocument(newContext(t), "break", []byte(document), new(cpb.BreakResponse))
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), expected) {

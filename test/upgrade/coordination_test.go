@@ -27,12 +27,14 @@ func requireUpgradeRefusal(t *testing.T, endpoint *cluster.Endpoint, isListingRe
 		errs = append(errs, err)
 	}
 	for _, err := range errs {
-		if cpb.GetFailure(err).GetReason() != cpb.Failure_REASON_UPGRADE_NOT_FINALIZED || !strings.Contains(err.Error(), "upgrade finalize") {
+		if cpb.GetFailure(err).GetReason() != cpb.Failure_REASON_UPGRADE_NOT_FINALIZED ||
+			!strings.Contains(err.Error(), "upgrade finalize") {
 			t.Errorf("the error is %v with failure %v, expected the advice to finalize", err, cpb.GetFailure(err))
 		}
 	}
 	testutil.RequireResult(client.Put(ctx, "key", "value"))(t)
-	if renewed := testutil.RequireResult(coordination.Renew(ctx, &cpb.RenewRequest{Lease: leaseID}))(t); renewed.TtlSeconds != 600 {
+	renewed := testutil.RequireResult(coordination.Renew(ctx, &cpb.RenewRequest{Lease: leaseID}))(t)
+	if renewed.TtlSeconds != 600 {
 		t.Errorf("Renew returned %v", renewed)
 	}
 }
@@ -75,7 +77,8 @@ func TestPreviousProxyWorksBesideCoordination(t *testing.T) {
 		leaseIDs = append(leaseIDs, testutil.RequireResult(client.Grant(ctx, 600))(t).ID)
 	}
 	for _, leaseID := range leaseIDs[1:] {
-		testutil.RequireResult(coordination.Acquire(ctx, &cpb.AcquireRequest{Name: []byte("lock"), Lease: int64(leaseID)}))(t)
+		testutil.RequireResult(coordination.Acquire(ctx,
+			&cpb.AcquireRequest{Name: []byte("lock"), Lease: int64(leaseID)}))(t)
 	}
 	for eventCount := 0; eventCount < contenderCount; {
 		response, isOpen := <-events
@@ -89,8 +92,10 @@ func TestPreviousProxyWorksBesideCoordination(t *testing.T) {
 			}
 		}
 	}
-	_, err := pb.NewKVClient(client.ActiveConnection()).Put(ctx, &pb.PutRequest{Key: []byte("lock"), Lease: int64(leaseIDs[0])})
-	if refusal := status.Convert(err); refusal.Code() != codes.FailedPrecondition || refusal.Message() != status.Convert(fsm.ErrLockInUse).Message() {
+	_, err := pb.NewKVClient(client.ActiveConnection()).Put(ctx,
+		&pb.PutRequest{Key: []byte("lock"), Lease: int64(leaseIDs[0])})
+	refusal := status.Convert(err)
+	if refusal.Code() != codes.FailedPrecondition || refusal.Message() != status.Convert(fsm.ErrLockInUse).Message() {
 		t.Errorf("a put that would take the lock returned %v", err)
 	}
 }

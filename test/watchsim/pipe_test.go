@@ -44,7 +44,11 @@ type messagePart struct {
 
 func (w *world) openPipe(target *node, accept rpc.StreamHandler, token string, client rpc.Receiver, clientExecutor *executor, windowBytes int) *pipe {
 	p := &pipe{
-		CallInfo: rpc.NewCallInfo(metadata.Pairs(tokenKey, token, wire.FeedCompressionKey, wire.FeedCompressionZstd, wire.FeedDeltaKey, wire.FeedDeltaVersion, wire.FeedContenderStateKey, "true"), nil), world: w, client: client, target: target,
+		CallInfo: rpc.NewCallInfo(metadata.Pairs(
+			tokenKey, token, wire.FeedCompressionKey, wire.FeedCompressionZstd,
+			wire.FeedDeltaKey, wire.FeedDeltaVersion, wire.FeedContenderStateKey, "true",
+		), nil),
+		world: w, client: client, target: target,
 		serverExecutor: pickRandom(w, target.executors...), clientExecutor: clientExecutor, windowBytes: windowBytes,
 	}
 	p.server = accept(&p.serverExecutor.flushQueue, p)

@@ -125,7 +125,8 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	c.mutex.Lock()
 	watched, log := c.findRange(query.Selector), c.log.blocks
 	if r.generation == c.generation && watched != nil && watched.isUnchangedFrom(query) {
-		r.page = watch.Page{Events: r.page.Events[:0], Next: kv.Position{Revision: watched.firstRevision}, IsTransient: true}
+		r.page = watch.Page{Events: r.page.Events[:0], Next: kv.Position{Revision: watched.firstRevision},
+			IsTransient: true}
 		c.mutex.Unlock()
 		return &r.page, false
 	}
@@ -160,7 +161,8 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 // isUnchangedFrom reports whether query starts below w.firstRevision, and has no event until then.
 func (w *watchedRange) isUnchangedFrom(query watch.PageQuery) bool {
 	revision := query.From.Revision
-	return w.unchangedRevision != 0 && w.unchangedRevision <= revision && revision < w.firstRevision && !query.IsMeasurement
+	return w.unchangedRevision != 0 && w.unchangedRevision <= revision && revision < w.firstRevision &&
+		!query.IsMeasurement
 }
 
 // FindUnchangedRevision extends what the upstream's reply has said of key by the blocks since.

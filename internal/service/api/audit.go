@@ -84,7 +84,9 @@ func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog
 }
 
 // beginCallAudit is beginAudit for a caller that connectionHost may relay. Only a success is logged with results.
-func (b *Backend) beginCallAudit(info rpc.CallInfo, connectionHost, action string, details ...slog.Attr) func(err error, results ...slog.Attr) {
+func (b *Backend) beginCallAudit(
+	info rpc.CallInfo, connectionHost, action string, details ...slog.Attr,
+) func(err error, results ...slog.Attr) {
 	logger := b.newAuditLogger(info, connectionHost, action)
 	isRoot := b.replica.IsVerified() && b.CheckRootAccess(info) == nil
 	return func(err error, results ...slog.Attr) {

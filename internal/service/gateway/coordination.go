@@ -25,14 +25,17 @@ func registerCoordination(mux *runtime.ServeMux, conn grpc.ClientConnInterface) 
 	for index := range methods.Len() {
 		method := methods.Get(index)
 		name := strings.ToLower(wordBoundaryPattern.ReplaceAllString(string(method.Name()), "${1}_${2}"))
-		if err := mux.HandlePath(http.MethodPost, "/v3/coordination/"+name, buildUnaryHandler(mux, conn, method)); err != nil {
+		if err := mux.HandlePath(http.MethodPost, "/v3/coordination/"+name,
+			buildUnaryHandler(mux, conn, method)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func buildUnaryHandler(mux *runtime.ServeMux, conn grpc.ClientConnInterface, method protoreflect.MethodDescriptor) runtime.HandlerFunc {
+func buildUnaryHandler(
+	mux *runtime.ServeMux, conn grpc.ClientConnInterface, method protoreflect.MethodDescriptor,
+) runtime.HandlerFunc {
 	path := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
 	invokeMethod := func(request *http.Request, response *dynamicpb.Message) error {
 		ctx, err := runtime.AnnotateContext(request.Context(), mux, request, path)

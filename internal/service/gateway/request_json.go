@@ -55,7 +55,8 @@ func (m *exactMarshaler) decodeDocument(document []byte, request any) error {
 	return m.Unmarshal(document, request)
 }
 
-// decodeStrictly is decodeDocument for Quorate's own methods. It refuses an unknown field, which may be a misspelled option.
+// decodeStrictly is decodeDocument for Quorate's own methods.
+// It refuses an unknown field, which may be a misspelled option.
 func (*exactMarshaler) decodeStrictly(document []byte, request proto.Message) error {
 	if err := checkExactNumbers(document); err != nil {
 		return err

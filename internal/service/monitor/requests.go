@@ -44,7 +44,8 @@ func (m *methodStatistics) getLatency() (sum distribution) {
 	return sum
 }
 
-// measureMethods wraps router's raw unary handlers: those of the KV and Coordination services, and lease grants and revocations.
+// measureMethods wraps router's raw unary handlers: those of the KV and Coordination services, and
+// lease grants and revocations.
 func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistics {
 	var methods []*methodStatistics
 	router.WrapUnaryHandlers(func(method string, handler rpc.UnaryHandler) rpc.UnaryHandler {

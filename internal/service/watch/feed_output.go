@@ -71,7 +71,8 @@ type keyReply struct {
 	key   string
 }
 
-// setUnchangedRevisions saves the proxy the fetch for a watch that starts after its key's last change, as a lock's waiter does.
+// setUnchangedRevisions saves the proxy the fetch for a watch that starts after its key's last change,
+// as a lock's waiter does.
 func (f *feed) setUnchangedRevisions() {
 	for _, reply := range f.keyReplies {
 		revision := f.stream.shard.reader.FindUnchangedRevision(reply.key, f.update.Header.Revision)

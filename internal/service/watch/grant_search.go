@@ -5,8 +5,8 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// grantSearch ends a shard's pause between rounds when a lock is granted or marked, and the shard has a watch of exactly
-// that contender's key. Grants that nobody on the shard waits for cost a scan, but leave the pacing as it is.
+// grantSearch ends a shard's pause between rounds when a lock is granted or marked, and the shard has a
+// watch of exactly that contender's key. Other grants cost a scan, but leave the pacing as it is.
 type grantSearch struct {
 	// grantCount is Hub.grantCount at the last search.
 	grantCount uint64
@@ -62,7 +62,8 @@ func (s *shard) repeatGrantSearch(g *group) {
 	}
 }
 
-// grantVisitor is a shard as the Visitor of searchGrants. It makes the round due unless it can exclude an awaited grant.
+// grantVisitor is a shard as the Visitor of searchGrants.
+// It makes the round due unless it can exclude an awaited grant.
 type grantVisitor shard
 
 func (v *grantVisitor) SelectKeys(keys [][]byte) uint32 {

@@ -66,7 +66,8 @@ func TestGrantFlushesItsStreamDuringPause(t *testing.T) {
 			s := h.openStream()
 			s.createWatch(&createMessage{Key: []byte("busy")})
 			h.putContender("other/1", kv.ContenderWaiting)
-			create := &createMessage{Key: []byte("lock/1"), StartRevision: h.putContender("lock/1", kv.ContenderWaiting) + 1}
+			create := &createMessage{Key: []byte("lock/1"),
+				StartRevision: h.putContender("lock/1", kv.ContenderWaiting) + 1}
 			if !isWatchLate {
 				s.createWatch(create)
 			}
@@ -83,7 +84,8 @@ func TestGrantFlushesItsStreamDuringPause(t *testing.T) {
 				h.advanceTime(0)
 			}
 			if actual := s.takeEvents(); !slices.Equal(actual, expected) {
-				t.Errorf("with isWatchLate %t, %d events are flushed, expected %d with the grant last", isWatchLate, len(actual), len(expected))
+				t.Errorf("with isWatchLate %t, %d events are flushed, expected %d with the grant last", isWatchLate,
+					len(actual), len(expected))
 			}
 		}
 	}
@@ -96,7 +98,8 @@ func TestCatchUpPageHasContenderState(t *testing.T) {
 	s := h.openStream()
 	s.createWatch(&createMessage{Key: []byte("lock/1"), StartRevision: revision})
 	h.runUntilIdle()
-	expected := []string{formatStateEvent("lock/1", kv.ContenderWaiting), formatStateEvent("lock/1", kv.ContenderGranted)}
+	expected := []string{formatStateEvent("lock/1", kv.ContenderWaiting),
+		formatStateEvent("lock/1", kv.ContenderGranted)}
 	if actual := s.takeEvents(); !slices.Equal(actual, expected) {
 		t.Errorf("the events are %v, expected %v", actual, expected)
 	}
@@ -115,7 +118,8 @@ func TestOnlyFeedsThatAskGetContenderState(t *testing.T) {
 	for _, asksForState := range []bool{false, true} {
 		h := newHarness(t, Options{})
 		s := &fakeStream{harness: h}
-		values := map[string]string{wire.FeedDeltaKey: wire.FeedDeltaVersion, wire.FeedContenderStateKey: fmt.Sprint(asksForState)}
+		values := map[string]string{wire.FeedDeltaKey: wire.FeedDeltaVersion,
+			wire.FeedContenderStateKey: fmt.Sprint(asksForState)}
 		receiver := h.hub.AcceptFeed(nil, metadataStream{s, values})
 		exchange := func(request wire.FeedRequest) {
 			receiver.HandleMessage(nil, request.Append(nil))
@@ -137,8 +141,10 @@ func TestOnlyFeedsThatAskGetContenderState(t *testing.T) {
 		exchange(wire.FeedRequest{Kind: wire.FeedFetch, SubscriptionID: 1, FetchID: 1, From: from})
 		page := takeLast()
 		exchange(wire.FeedRequest{Kind: wire.FeedFetch, SubscriptionID: 1, FetchID: 2, From: from, IsMeasurement: true})
-		if measured := takeLast().Page.MeasuredBytes; !bytes.Equal(page.Events, update.Events) || measured*eventCount != len(page.Events) {
-			t.Errorf("an update has %x, a page has %x, and one event measures %d bytes", update.Events, page.Events, measured)
+		measured := takeLast().Page.MeasuredBytes
+		if !bytes.Equal(page.Events, update.Events) || measured*eventCount != len(page.Events) {
+			t.Errorf("an update has %x, a page has %x, and one event measures %d bytes", update.Events, page.Events,
+				measured)
 		}
 		grantedCount := 0
 		for reader := wire.NewEventReader(update.Events); reader.Next(); {

@@ -2,7 +2,8 @@ package fsm
 
 import "quorate/api/coordinationpb"
 
-// BreakObserver is told of a Break that found its holder, and for whose result no local client waits. It must not block.
+// BreakObserver is told of a Break that found its holder, and for whose result no local client waits.
+// It must not block.
 type BreakObserver func(userName string, revision int64, request *coordinationpb.BreakRequest)
 
 // breakReporter passes each Break to the audit log. It is not part of the state.

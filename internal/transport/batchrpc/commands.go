@@ -11,14 +11,16 @@ import (
 	"quorate/internal/wire/lockcallpb"
 )
 
-// Command describes a unary method whose request fsm.Machine.PrepareCoordination validates, and whose response apply builds.
+// Command describes a unary method whose request fsm.Machine.PrepareCoordination validates, and whose
+// response apply builds.
 // Replicas and proxies serve every element of commands. They need VersionCoordination and fsm.Version5.
 type Command struct {
 	Method string
 	// AddsData subjects the command to the database quota, and lets an overloaded process refuse it first.
 	// Any other command frees a lock or resolves an unknown outcome.
 	AddsData bool
-	// IsFenced means that apply rejects a copy that arrives after its client has given up, so a proxy does not confirm it.
+	// IsFenced means that apply rejects a copy that arrives after its client has given up, so a proxy does
+	// not confirm it.
 	IsFenced bool
 }
 

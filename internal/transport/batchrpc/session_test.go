@@ -77,13 +77,6 @@ func TestLateReplyDoesNotEndNextSessionWithSameID(t *testing.T) {
 	}
 }
 
-type recordingRead struct {
-	Exchange
-	hasRun bool
-}
-
-func (r *recordingRead) RunFlush(*rpc.FlushQueue) { r.hasRun = true }
-
 func TestWriteAfterIdleTimeoutRegistersAgain(t *testing.T) {
 	for _, testCase := range []struct {
 		writeInterval time.Duration

@@ -173,19 +173,24 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		}
 		return Route{StreamHandler: exchange.startHandler}, "", nil
 	}
+	target, err = c.routeCall(s, path)
+	return target, "", err
+}
+
+// routeCall records the traffic class of a gRPC call, and returns its route or its refusal.
+func (c *serverConnection) routeCall(s *stream, path string) (Route, error) {
 	s.carriesRenewals = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName ||
 		path == coordinationpb.Coordination_Renew_FullMethodName
 	s.isLogin = path == etcdserverpb.Auth_Authenticate_FullMethodName
 	s.carriesEvents = path == etcdserverpb.Watch_Watch_FullMethodName
 	// Only a proxy of release 0.1 forwards a call without naming its client. Later ones are checked in package batchrpc.
 	if s.HasMetadata(wire.ProxiedMetadataKey) && !s.HasMetadata(ClientMetadataKey) {
-		return Route{}, "", wire.ErrProxyTooOld
+		return Route{}, wire.ErrProxyTooOld
 	}
 	if err := c.server.router.CheckCluster(s); err != nil {
-		return Route{}, "", err
+		return Route{}, err
 	}
-	target, err = c.server.router.FindRoute(path)
-	return target, "", err
+	return c.server.router.FindRoute(path)
 }
 
 func isGRPCContentTypeEntry(entry http2.HeaderEntry) bool {
