@@ -32,11 +32,16 @@ type writeMix struct {
 	leaseCount, lockCount, dataKeyCount, sessionCount int
 	keyDigitCount, valueBytes, messageLength          int
 	hasRolePerUser, isUniform                         bool
+	// hasAcquiredLocks gives each lease a lock from Acquire, which the workload does not touch.
+	hasAcquiredLocks bool
 }
 
 var writeMixes = []writeMix{
 	{name: "fleet", renewalWeight: 200, lockWeight: 210, putWeight: 25, keyDigitCount: 10, valueBytes: 128,
 		leaseCount: fleetLeaseCount, lockCount: fleetLockCount, dataKeyCount: 4_000_000, sessionCount: 40, messageLength: 16},
+	{name: "acquired", renewalWeight: 200, lockWeight: 210, putWeight: 25, keyDigitCount: 10, valueBytes: 128,
+		leaseCount: fleetLeaseCount, lockCount: fleetLockCount, dataKeyCount: 4_000_000, sessionCount: 40, messageLength: 16,
+		hasAcquiredLocks: true},
 	{name: "large", renewalWeight: 100, lockWeight: 200, putWeight: 100, keyDigitCount: 80, valueBytes: 1024, hasRolePerUser: true, isUniform: true,
 		leaseCount: 10 * fleetLeaseCount, lockCount: 10 * fleetLockCount, dataKeyCount: 500_000, sessionCount: mixUserCount, messageLength: 1},
 	{name: "swaps", swapWeight: 1, keyDigitCount: 10, valueBytes: 16, leaseCount: 100, dataKeyCount: 100_000, isUniform: true},
@@ -79,6 +84,9 @@ func newMixGenerator(b *testing.B, mix writeMix) *mixGenerator {
 	}
 	for worker := range mix.leaseCount {
 		g.applyRequest(&pb.LeaseGrantRequest{ID: getMixLeaseID(worker), TTL: 10})
+		if mix.hasAcquiredLocks {
+			g.acquireLock(string(g.formatKey("acquired", worker)), getMixLeaseID(worker))
+		}
 	}
 	g.enableAuth()
 	for index := range g.identities {
