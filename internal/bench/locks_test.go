@@ -55,6 +55,16 @@ func TestQueuedLocksPassWithEveryClient(t *testing.T) {
 	}
 }
 
+func TestLeanLocksOutliveTheirTTL(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	workload := newSmallLocks(locks.LeanClient)
+	workload.TTL = 4 * time.Second
+	options := newLockOptions(locks.LeanClient, c.GetEndpoints()...)
+	options.Duration = workload.TTL + time.Second
+	requireCleanResult(t, runWorkload(t, options, workload), report.Acquisitions)
+}
+
 func TestQueuedLocksReportTheirCosts(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--pprof"}})
@@ -179,7 +189,8 @@ func TestEachLockCheckFailsOnItsFault(t *testing.T) {
 			report.LockExclusion, "was lost",
 		},
 		{
-			"decreasing tokens", locks.ServiceClient, tamperTokens(func(token int64) int64 { return largeToken - token }),
+			"decreasing tokens", locks.ServiceClient,
+			tamperTokens(func(token int64) int64 { return largeToken - token }),
 			report.TokenOrder, "",
 		},
 		{
@@ -191,7 +202,7 @@ func TestEachLockCheckFailsOnItsFault(t *testing.T) {
 		{"abandoned key", locks.LeanClient, ignoreWaitersReleases(), report.OrphanedLock, "remain after"},
 		{"ended lease", locks.LeanClient, reportLeaseEnded(), report.EarlyExpiry, ""},
 		{"duplicate grant", locks.LeanClient, duplicateEvents("/locks/"), report.WatchOrder, ""},
-		{"event of another contender", locks.LeanClient, tamperEvents("/locks/", changeCreateRevision), report.WrongValue, ""},
+		{"foreign event", locks.LeanClient, tamperEvents("/locks/", changeCreateRevision), report.WrongValue, ""},
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -43,7 +43,9 @@ func TestCheckerLeavesItsShardFreeAndKeepsTheOrder(t *testing.T) {
 			checker.CheckAllItems()
 		})
 	})
-	options := Options{Endpoints: []string{"unused"}, Client: LeanClient, Duration: time.Second, ShardCount: 1, ProcessCount: 1}
+	options := Options{
+		Endpoints: []string{"unused"}, Client: LeanClient, Duration: time.Second, ShardCount: 1, ProcessCount: 1,
+	}
 	result, err := RunWorkload(t.Context(), "test", options, workload)
 	if err != nil {
 		t.Fatal(err)

@@ -15,6 +15,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/bench/echo"
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/watch"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
@@ -56,26 +57,31 @@ const (
 	Acquire
 	Release
 	ListContenders
+	Renew
+	// LowLatencyWatch is a Watch whose events a replica does not batch. The stock client sends it as a Watch.
+	LowLatencyWatch
 	// Echo is not an RPC: the server returns the bytes that it receives.
 	Echo
 	methodCount
 )
 
 var methodPaths = [methodCount]string{
-	Range:          etcdserverpb.KV_Range_FullMethodName,
-	Put:            etcdserverpb.KV_Put_FullMethodName,
-	Txn:            etcdserverpb.KV_Txn_FullMethodName,
-	ReadTxn:        etcdserverpb.KV_Txn_FullMethodName,
-	LeaseGrant:     etcdserverpb.Lease_LeaseGrant_FullMethodName,
-	LeaseRevoke:    etcdserverpb.Lease_LeaseRevoke_FullMethodName,
-	LeaseKeepAlive: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName,
-	Watch:          etcdserverpb.Watch_Watch_FullMethodName,
-	Lock:           "/v3lockpb.Lock/Lock",
-	Echo:           "/echo",
-	Unlock:         "/v3lockpb.Lock/Unlock",
-	Acquire:        coordinationpb.Coordination_Acquire_FullMethodName,
-	Release:        coordinationpb.Coordination_Release_FullMethodName,
-	ListContenders: coordinationpb.Coordination_ListContenders_FullMethodName,
+	Range:           etcdserverpb.KV_Range_FullMethodName,
+	Put:             etcdserverpb.KV_Put_FullMethodName,
+	Txn:             etcdserverpb.KV_Txn_FullMethodName,
+	ReadTxn:         etcdserverpb.KV_Txn_FullMethodName,
+	LeaseGrant:      etcdserverpb.Lease_LeaseGrant_FullMethodName,
+	LeaseRevoke:     etcdserverpb.Lease_LeaseRevoke_FullMethodName,
+	LeaseKeepAlive:  etcdserverpb.Lease_LeaseKeepAlive_FullMethodName,
+	Watch:           etcdserverpb.Watch_Watch_FullMethodName,
+	Lock:            "/v3lockpb.Lock/Lock",
+	Echo:            "/echo",
+	Unlock:          "/v3lockpb.Lock/Unlock",
+	Acquire:         coordinationpb.Coordination_Acquire_FullMethodName,
+	Release:         coordinationpb.Coordination_Release_FullMethodName,
+	ListContenders:  coordinationpb.Coordination_ListContenders_FullMethodName,
+	Renew:           coordinationpb.Coordination_Renew_FullMethodName,
+	LowLatencyWatch: etcdserverpb.Watch_Watch_FullMethodName,
 }
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
@@ -152,6 +158,8 @@ func (d *dialer) setToken(token string) {
 	for method, path := range methodPaths {
 		updated.methods[method] = rpc.NewMethod(path, pairs...)
 	}
+	pairs = append(pairs, watch.LowLatencyMetadataKey, "true")
+	updated.methods[LowLatencyWatch] = rpc.NewMethod(methodPaths[LowLatencyWatch], pairs...)
 	d.credentials.Store(updated)
 }
 

@@ -55,7 +55,8 @@ func (s *fleetShard) findCheckedMessage(message []byte) *checkedMessage {
 // checkMessage checks the events of response, which is the decoded message. It returns nil for an unknown watch.
 func (s *fleetShard) checkMessage(message []byte, response *codec.WatchResponse) *checkedMessage {
 	if response.WatchID < 0 || response.WatchID >= watchCount {
-		s.ReportViolation(report.MalformedResponse, "events arrived for watch ID %d, which was never created", response.WatchID)
+		s.ReportViolation(report.MalformedResponse, "events arrived for watch ID %d, which was never created",
+			response.WatchID)
 		return nil
 	}
 	watchIndex := int(response.WatchID)

@@ -89,7 +89,8 @@ func (w *watcher) findIncompleteWatch(state *finalState) int {
 		}
 	}
 	cursor := &w.progress.cursors[lockWatch]
-	hasWrongHolder := cursor.revision <= state.lockRevision && w.progress.lockToken != state.lockTokens[cursor.firstIndex]
+	hasWrongHolder := cursor.revision <= state.lockRevision &&
+		w.progress.lockToken != state.lockTokens[cursor.firstIndex]
 	if hasWrongHolder || cursor.revision < w.getKnownRevision(lockWatch) {
 		return lockWatch
 	}

@@ -189,7 +189,9 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 	if response.DeletedCount != 1 {
 		s.ReportViolation(report.Fencing, "lock %d: release with token %d deleted %d keys", a.lockIndex, a.token, response.DeletedCount)
 	}
-	s.fleet.recordLockChange(a.lockIndex, lockChange{revision: response.Revision, previousRevision: a.token, isDelete: true, isClaimedByHolder: true})
+	s.fleet.recordLockChange(a.lockIndex, lockChange{
+		revision: response.Revision, previousRevision: a.token, isDelete: true, isClaimedByHolder: true,
+	})
 	if s.releaseCount++; s.releaseCount%staleReleaseInterval == 1 && a.lease.state == leaseLive {
 		a.step, a.scheduledTime = stepStaleRelease, s.Now
 		a.sendRelease()

@@ -91,7 +91,9 @@ func (p packageClient) newLocker(c *contender) locker {
 		if err != nil {
 			return grant{}, nil, err
 		}
-		return grant{held.Key, held.Token, func() bool { return held.Context().Err() == nil }}, held.Unlock, nil
+		// A lock that ended during its hold time counts as an error.
+		unlock := func() error { return errors.Join(context.Cause(held.Context()), held.Unlock()) }
+		return grant{held.Key, held.Token, func() bool { return held.Context().Err() == nil }}, unlock, nil
 	}
 	return &blockingLocker{contender: c, prepareLock: func() lockFunc { return lock }, finishLock: func() {}}
 }
@@ -181,7 +183,13 @@ func (s *stockClient) acquireLock(ctx context.Context, c *contender, lease *stoc
 		granted, unlock, err := attemptLock(ctx, session, c.lock.name)
 		if err == nil {
 			granted.isLeaseValid = func() bool { return isSessionOpen(session) }
-			return granted, func() error { return driver.RetryTransientErrors(s.client.Ctx(), unlock) }, nil
+			return granted, func() error {
+				err := driver.RetryTransientErrors(s.client.Ctx(), unlock)
+				if !isSessionOpen(session) {
+					return errors.Join(concurrency.ErrSessionExpired, err)
+				}
+				return err
+			}, nil
 		}
 		if ctx.Err() != nil || !isSessionOpen(session) || errors.Is(err, concurrency.ErrSessionExpired) {
 			return grant{}, nil, err
@@ -193,7 +201,9 @@ func (s *stockClient) acquireLock(ctx context.Context, c *contender, lease *stoc
 
 type unlockFunc = func(context.Context) error
 
-func (*stockClient) lockMutex(ctx context.Context, session *concurrency.Session, name string) (grant, unlockFunc, error) {
+func (*stockClient) lockMutex(
+	ctx context.Context, session *concurrency.Session, name string,
+) (grant, unlockFunc, error) {
 	mutex := concurrency.NewMutex(session, name)
 	if err := mutex.Lock(ctx); err != nil {
 		return grant{}, nil, err

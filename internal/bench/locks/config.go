@@ -79,20 +79,23 @@ func (c *Config) Validate(options *driver.Options) error {
 	switch {
 	case !slices.Contains(ClientKinds, c.Client):
 		return fmt.Errorf("--lock-client is %q, expected one of %v", c.Client, ClientKinds)
-	case options.Client != driver.StockClient && (c.Client != LeanClient || !isLeanStack):
+	case c.Client == LeanClient && !isLeanStack, c.Client != LeanClient && options.Client != driver.StockClient:
 		return fmt.Errorf("--lock-client %s does not support --client %s", c.Client, options.Client)
 	case options.ProcessCount != 1:
 		return fmt.Errorf("the process count is %d, expected 1: the checks must see every holder", options.ProcessCount)
 	case c.LockCount < 1 || c.LockCount > codec.MaxKeyCount || c.WaiterCount < 0:
-		return fmt.Errorf("--locks %d must be positive and --waiters %d must not be negative", c.LockCount, c.WaiterCount)
+		return fmt.Errorf("--locks %d must be positive and --waiters %d must not be negative",
+			c.LockCount, c.WaiterCount)
 	case c.WaiterCount >= maxContenderCount/c.LockCount:
-		return fmt.Errorf("--locks %d and --waiters %d exceed %d contenders", c.LockCount, c.WaiterCount, maxContenderCount)
+		return fmt.Errorf("--locks %d and --waiters %d exceed %d contenders",
+			c.LockCount, c.WaiterCount, maxContenderCount)
 	case c.ClientCount < 0 || c.ClientCount > c.getContenderCount():
 		return fmt.Errorf("--clients is %d, expected 1 to the %d contenders", c.ClientCount, c.getContenderCount())
 	case c.HostCount < 0 || c.HostCount > c.getClientCount():
 		return fmt.Errorf("--hosts is %d, expected 1 to the %d clients", c.HostCount, c.getClientCount())
 	case c.HoldTime < 0 || c.JoinTimeout <= 0:
-		return fmt.Errorf("--hold %v must not be negative and --join-timeout %v must be positive", c.HoldTime, c.JoinTimeout)
+		return fmt.Errorf("--hold %v must not be negative and --join-timeout %v must be positive",
+			c.HoldTime, c.JoinTimeout)
 	case c.TTL < time.Second || c.TTL%time.Second != 0:
 		return fmt.Errorf("--ttl is %v, expected a positive number of whole seconds", c.TTL)
 	case !(c.Skew >= 0 && c.Skew <= maxSkew) || c.Skew == 1:

@@ -15,16 +15,17 @@ import (
 // renewalsPerTTL is the renewal rate of package client.
 const renewalsPerTTL = 5
 
-// leanClient has what a client.Client has: a connection, shared leases, one stream of renewals and one of watches.
+// leanClient has what a client.Client has: shared leases, one watch stream, and a second connection for renewals.
 // Except for connect and close, its methods run as callbacks of its shard.
 type leanClient struct {
-	workload *workload
-	shard    *driver.Shard
-	link     *driver.Link
+	workload          *workload
+	shard             *driver.Shard
+	link, renewalLink *driver.Link
 	// owner is the value of each contender's key.
-	owner    []byte
-	pool     leasePool[leaseSlot]
-	renewals renewalStream
+	owner []byte
+	pool  leasePool[leaseSlot]
+	// leaseIDs holds every lease that was granted.
+	leaseIDs []int64
 	watches  watchStream
 	isClosed bool
 }
@@ -43,20 +44,17 @@ type leanLease struct {
 	hasEnded       bool
 	// deadline is the monotonic time before which the lease cannot expire.
 	deadline atomic.Int64
-	// renewalTimes holds when each unanswered renewal was sent.
-	renewalTimes []time.Duration
 	// verifiedRevision is that of the first contender or of the last listing.
 	verifiedRevision int64
 }
 
 func newLeanClient(w *workload, shard *driver.Shard, hostIndex, clientIndex int) *leanClient {
 	l := &leanClient{workload: w, shard: shard, owner: fmt.Appendf(nil, "bench-host-%d:%d", hostIndex, clientIndex)}
-	l.renewals = renewalStream{client: l, leases: map[int64]*leanLease{}}
 	l.watches = watchStream{client: l, lockers: map[int64]*leanLocker{}}
 	shard.RunFunction(func() {
 		l.link = shard.NewWorkerLink(hostIndex, clientIndex)
-		l.renewals.stream = l.link.OpenStream(driver.LeaseKeepAlive, &l.renewals)
-		l.watches.stream = l.link.OpenStream(driver.Watch, &l.watches)
+		l.renewalLink = shard.NewWorkerLink(hostIndex, clientIndex)
+		l.watches.stream = l.link.OpenStream(driver.LowLatencyWatch, &l.watches)
 	})
 	return l
 }
@@ -83,11 +81,8 @@ func (l *leanClient) newLocker(c *contender) locker {
 func (l *leanClient) close() (leaseIDs []int64) {
 	l.shard.RunFunction(func() {
 		l.isClosed = true
-		l.renewals.stream.Close()
 		l.watches.stream.Close()
-		for id := range l.renewals.leases {
-			leaseIDs = append(leaseIDs, id)
-		}
+		leaseIDs = l.leaseIDs
 	})
 	return leaseIDs
 }
@@ -102,9 +97,8 @@ func (l *leanClient) grantLease() *leanLease {
 			return
 		}
 		lease.id = shard.Response.LeaseID
-		lease.deadline.Store(int64(sendTime + l.workload.TTL))
-		l.renewals.leases[lease.id] = lease
-		shard.ScheduleTimer(sendTime+l.workload.TTL/renewalsPerTTL, lease)
+		l.leaseIDs = append(l.leaseIDs, lease.id)
+		lease.extendDeadline(sendTime)
 		for _, locker := range lease.pendingLockers {
 			locker.sendAcquire()
 		}
@@ -118,20 +112,36 @@ func (l *leanLease) isValid() bool {
 }
 
 // HandleTimer sends a renewal.
-func (l *leanLease) HandleTimer(scheduledTime time.Duration) {
-	client := l.client
-	if l.hasEnded || client.isClosed {
-		return
-	}
-	l.renewalTimes = append(l.renewalTimes, client.shard.Now)
-	l.sendRenewal(client.renewals.stream)
-	client.shard.ScheduleTimer(scheduledTime+client.workload.TTL/renewalsPerTTL, l)
+func (l *leanLease) HandleTimer(time.Duration) {
+	isCanceled := func() bool { return l.hasEnded || l.client.isClosed }
+	l.client.renewalLink.SendUntilSuccess(driver.Renew, codec.AppendLeaseID(nil, l.id), isCanceled, l.handleRenewal)
 }
 
-func (l *leanLease) sendRenewal(stream *driver.Stream) {
+func (l *leanLease) handleRenewal(message []byte, sendTime time.Duration) {
 	shard := l.client.shard
-	shard.Buffer = codec.AppendLeaseID(shard.Buffer[:0], l.id)
-	stream.Send(shard.Buffer)
+	response := &shard.Response
+	if !shard.CheckDecoding(response.DecodeLease(message)) {
+		return
+	}
+	if response.TTLSeconds <= 0 {
+		l.handleEnd()
+		return
+	}
+	shard.RecordLatency(report.Renewal, sendTime, 1)
+	l.extendDeadline(sendTime)
+	// Package client lists the contenders now. The checks learn of a loss from the watches and the releases.
+	if l.verifiedRevision != 0 && response.LossRevision > l.verifiedRevision {
+		l.verifiedRevision = response.LossRevision
+		call := &driver.Call{Request: codec.AppendListContenders(nil, nil, l.id)}
+		l.client.link.Send(call, driver.ListContenders, driver.CompleterFunc(func([]byte, error) {}))
+	}
+}
+
+// extendDeadline follows a grant or a renewal that was sent at sendTime, and schedules the next renewal.
+func (l *leanLease) extendDeadline(sendTime time.Duration) {
+	ttl := l.client.workload.TTL
+	l.deadline.Store(int64(sendTime + ttl))
+	l.client.shard.ScheduleTimer(sendTime+ttl/renewalsPerTTL, l)
 }
 
 // handleEnd follows any answer that says that the cluster no longer has the lease.
@@ -144,48 +154,4 @@ func (l *leanLease) handleEnd() {
 	}
 	l.hasEnded = true
 	l.client.shard.AddCount(report.LeasesLost, 1)
-}
-
-// renewalStream is a client's LeaseKeepAlive stream.
-type renewalStream struct {
-	client *leanClient
-	stream *driver.Stream
-	leases map[int64]*leanLease
-}
-
-// HandleOpen implements driver.StreamOwner.
-func (r *renewalStream) HandleOpen(stream *driver.Stream) {
-	for _, lease := range r.leases {
-		for range lease.renewalTimes {
-			lease.sendRenewal(stream)
-		}
-	}
-}
-
-// HandleMessage implements driver.StreamOwner.
-func (r *renewalStream) HandleMessage(message []byte) {
-	shard := r.client.shard
-	response := &shard.Response
-	if !shard.CheckDecoding(response.DecodeLease(message)) {
-		return
-	}
-	lease := r.leases[response.LeaseID]
-	if lease == nil || len(lease.renewalTimes) == 0 {
-		shard.ReportViolation(report.MalformedResponse, "renewal of lease %x was not requested", response.LeaseID)
-		return
-	}
-	sendTime := lease.renewalTimes[0]
-	lease.renewalTimes = lease.renewalTimes[1:]
-	if response.TTLSeconds <= 0 {
-		lease.handleEnd()
-		return
-	}
-	shard.RecordLatency(report.Renewal, sendTime, 1)
-	lease.deadline.Store(int64(sendTime + r.client.workload.TTL))
-	// Package client lists the contenders now. The checks learn of a loss from the watches and the releases.
-	if lease.verifiedRevision != 0 && response.LossRevision > lease.verifiedRevision {
-		lease.verifiedRevision = response.LossRevision
-		call := &driver.Call{Request: codec.AppendListContenders(nil, nil, lease.id)}
-		r.client.link.Send(call, driver.ListContenders, driver.CompleterFunc(func([]byte, error) {}))
-	}
 }

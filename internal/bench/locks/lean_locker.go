@@ -12,6 +12,9 @@ import (
 
 const grantedState = int64(coordinationpb.ContenderState_CONTENDER_STATE_GRANTED)
 
+// holderWatchDelay is that of package client.
+const holderWatchDelay = 100 * time.Millisecond
+
 // leanState is the step of a leanLocker's protocol.
 type leanState int
 
@@ -57,7 +60,8 @@ func (l *leanLocker) startAcquire() {
 
 func (l *leanLocker) sendAcquire() {
 	l.sentEpoch = l.lease.epoch
-	l.call.Request = codec.AppendAcquire(l.call.Request[:0], l.contender.lock.name, l.lease.id, l.sentEpoch, l.client.owner)
+	name := l.contender.lock.name
+	l.call.Request = codec.AppendAcquire(l.call.Request[:0], name, l.lease.id, l.sentEpoch, l.client.owner)
 	l.client.link.Send(&l.call, driver.Acquire, l)
 }
 
@@ -133,6 +137,7 @@ func (l *leanLocker) handleAcquire(response *codec.Response) {
 	l.client.shard.Run.ObservedRevision.StoreIfGreater(response.Revision)
 	switch {
 	case response.ContenderState == grantedState:
+		l.scheduleHolderWatch()
 		l.acceptGrant()
 	case l.contender.workload.waitCtx.Err() != nil:
 		l.startRelease()
@@ -140,6 +145,17 @@ func (l *leanLocker) handleAcquire(response *codec.Response) {
 		l.state = watchingKey
 		l.client.watches.createWatch(l)
 	}
+}
+
+// scheduleHolderWatch watches the key of a lock that was free, if it is still held after holderWatchDelay.
+func (l *leanLocker) scheduleHolderWatch() {
+	shard := l.client.shard
+	token := l.token
+	shard.ScheduleTimer(shard.Now+holderWatchDelay, driver.TimerFunc(func(time.Duration) {
+		if l.state == holdingKey && l.token == token {
+			l.client.watches.createWatch(l)
+		}
+	}))
 }
 
 func (l *leanLocker) acceptGrant() {
@@ -182,7 +198,7 @@ func (l *leanLocker) exitQueue() {
 	l.contender.handleExit()
 }
 
-// watchStream is a client's Watch stream, with a watch for each contender that has had to wait.
+// watchStream is a client's Watch stream, with a watch for the key of each contender.
 type watchStream struct {
 	client      *leanClient
 	stream      *driver.Stream
