@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/lock"
-	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -54,8 +53,7 @@ func checkResumedLeader(t *testing.T, previous release) {
 	}
 	upgradeReplicas(c.Replicas...)
 	requireLeader("before finalize")
-	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
-	waitForVersion(t, c, fsm.NewestVersion)
+	finalizeUpgrade(t, c)
 	client = c.NewClient()
 	data := testutil.RequireResult(client.Get(ctx, dataKey))(t)
 	if data.Kvs[0].ModRevision != dataRevision {
@@ -90,8 +88,7 @@ func TestCallAfterFinalizeWaitsForContenderThatEarlierCallsIgnore(t *testing.T) 
 	testutil.RequireResult(client.Put(ctx, lateKey, "", clientv3.WithLease(lateLeaseID)))(t)
 	restartAll(c, nil)
 	client = c.NewClient()
-	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
-	waitForVersion(t, c, fsm.NewestVersion)
+	finalizeUpgrade(t, c)
 
 	results := startLockCall(t, ctx, client)
 	cluster.WaitForKeyCount(t, client, "job/", 4)

@@ -82,6 +82,16 @@ func lockWithService(ctx context.Context, session *concurrency.Session, name str
 	return string(response.GetKey()), err
 }
 
+// tryLockOnce creates the key name, or fails.
+func tryLockOnce(ctx context.Context, session *concurrency.Session, name string) (string, error) {
+	response, err := session.Client().Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(name), "=", 0)).
+		Then(clientv3.OpPut(name, "owner", clientv3.WithLease(session.Lease()))).Commit()
+	if err == nil && !response.Succeeded {
+		err = errors.New("the lock is held")
+	}
+	return name, err
+}
+
 // startEtcdWorker starts a goroutine that takes the lock in a loop through etcd's API, with a new lease each time.
 func (j *lockJournal) startEtcdWorker(name string, client *clientv3.Client, acquire lockFunc) {
 	j.workerNames = append(j.workerNames, name)

@@ -44,8 +44,7 @@ func checkUpgradeWithMemberDown(t *testing.T, c *cluster.Cluster, keyCount int64
 	}
 	c.StartAll()
 	waitForVersion(t, c, fsm.Version4)
-	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
-	waitForVersion(t, c, fsm.NewestVersion)
+	finalizeUpgrade(t, c)
 	cluster.WaitForKeyCount(t, c.Replicas[2].NewClient(), "", keyCount)
 }
 

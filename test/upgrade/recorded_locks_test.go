@@ -58,8 +58,7 @@ func writeRecordedLocks(t *testing.T, c *cluster.Cluster) {
 	cluster.WaitForKeyCount(t, root, packageLock, 3)
 	testutil.RequireResult(lockWithService(ctx, newSession(), serviceLock))(t)
 	testutil.RequireResult(lockWithStockMutex(ctx, newSession(), mutexLock))(t)
-	testutil.RequireResult(root.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(tryLock), "=", 0)).
-		Then(clientv3.OpPut(tryLock, "owner", clientv3.WithLease(newSession().Lease()))).Commit())(t)
+	testutil.RequireResult(tryLockOnce(ctx, newSession(), tryLock))(t)
 	for _, name := range recordedLocks {
 		keyCount := testutil.RequireResult(root.Get(ctx, name, clientv3.WithPrefix()))(t).Count
 		startWorker(name)

@@ -116,6 +116,12 @@ func stopAll(c *cluster.Cluster, nextCommandPrefix []string) {
 	}
 }
 
+func finalizeUpgrade(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
+	waitForVersion(t, c, fsm.NewestVersion)
+}
+
 // waitForVersion waits until `quorate status` shows every member healthy and at the expected cluster version.
 func waitForVersion(t *testing.T, c *cluster.Cluster, expected fsm.Version) {
 	t.Helper()

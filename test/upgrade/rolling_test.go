@@ -21,7 +21,10 @@ type loadedCluster struct {
 	*cluster.Cluster
 	t        *testing.T
 	recorder *audit.Recorder
+	// journals has one lock for each of workerKinds.
 	journals []*lockJournal
+	// tryLockJournal has only packages and a try-lock, because the queues of etcd's API ignore a try-lock.
+	tryLockJournal *lockJournal
 }
 
 // waitForWrites starts the stopped replicas and waits until each has acknowledged more writes.
@@ -108,6 +111,9 @@ func (c *loadedCluster) startLockWorkers(paths [][]string) {
 		journal.startEtcdWorker("mutex", c.NewClient(getPath()...), lockWithStockMutex)
 		journal.startEtcdWorker("service", c.NewClient(getPath()...), lockWithService)
 	}
+	c.tryLockJournal = newLockJournal(c.t, "upgrade/try", ttlSeconds, environment...)
+	c.tryLockJournal.startWorker(previousRelease, goWorker, paths[0]...)
+	c.tryLockJournal.startEtcdWorker("try-lock", c.NewClient(paths[1]...), tryLockOnce)
 }
 
 // waitForProgress waits for more writes through every endpoint, and for a grant to every worker.
@@ -118,6 +124,7 @@ func (c *loadedCluster) waitForProgress(proxyAddresses []string) {
 	for _, journal := range c.journals {
 		journal.waitForAllWorkers()
 	}
+	c.tryLockJournal.waitForAllWorkers()
 }
 
 // finalizeWhileLocksAreHeld finalizes while one worker of each kind holds a lock, and all others wait for it.
@@ -129,8 +136,8 @@ func (c *loadedCluster) finalizeWhileLocksAreHeld(paths [][]string) {
 		releaseFuncs = append(releaseFuncs, journal.holdLock(previousRelease.getWorkerName(workerKinds[index])))
 		c.waitForContenders(journal)
 	}
-	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(c.t)
-	waitForVersion(c.t, c.Cluster, fsm.NewestVersion)
+	finalizeUpgrade(c.t, c.Cluster)
+	c.tryLockJournal.startWorker(currentRelease, goWorker, paths[0]...)
 	for lockIndex, journal := range c.journals {
 		for index, kind := range workerKinds {
 			journal.startWorker(currentRelease, kind, paths[(lockIndex+index)%len(paths)]...)
@@ -229,7 +236,7 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 		c.waitForProgress(proxies)
 	}
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
-	for _, journal := range c.journals {
+	for _, journal := range append(c.journals, c.tryLockJournal) {
 		grantees, _ := journal.readSections()
 		t.Logf("%s had %d grants", journal.lockName, len(grantees))
 	}
