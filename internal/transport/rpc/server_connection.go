@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"reflect"
@@ -15,7 +16,6 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
-	"quorate/internal/wire"
 )
 
 // unchargedHeaderListBytes is the header list size up to which the stream limit alone bounds metadata.
@@ -183,11 +183,7 @@ func (c *serverConnection) routeCall(s *stream, path string) (Route, error) {
 		path == coordinationpb.Coordination_Renew_FullMethodName
 	s.isLogin = path == etcdserverpb.Auth_Authenticate_FullMethodName
 	s.carriesEvents = path == etcdserverpb.Watch_Watch_FullMethodName
-	// Only a proxy of release 0.1 forwards a call without naming its client. Later ones are checked in package batchrpc.
-	if s.HasMetadata(wire.ProxiedMetadataKey) && !s.HasMetadata(ClientMetadataKey) {
-		return Route{}, wire.ErrProxyTooOld
-	}
-	if err := c.server.router.CheckCluster(s); err != nil {
+	if err := cmp.Or(checkProxyRelease(s), c.server.router.CheckCluster(s)); err != nil {
 		return Route{}, err
 	}
 	return c.server.router.FindRoute(path)
