@@ -13,7 +13,8 @@ import (
 
 // ErrAmbiguousContenders stops a replica whose older data needs the operator's choice. It does not wait for that
 // choice, because the leases would expire meanwhile.
-var ErrAmbiguousContenders = errors.New("`quorate serve` accepts only =data, so first stop every process that holds such a key")
+var ErrAmbiguousContenders = errors.New(
+	"`quorate serve` accepts only =data, so first stop every process that holds such a key")
 
 // raiseToMinVersion raises the data of cluster versions 1 to 3, which the replica does not serve, to
 // peer.MinClusterVersion. It collects no promises, so a member may be down: the handshake has each member that
@@ -38,7 +39,8 @@ func (s *server) raiseToMinVersion(ctx context.Context) error {
 		}
 		// Any number of members may propose this, and the next iteration repeats a failed attempt.
 		if _, err := s.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(peer.MinClusterVersion)); err == nil {
-			s.config.Logger.Info("raised the cluster version of older data", "from", storedVersion, "to", peer.MinClusterVersion)
+			s.config.Logger.Info("raised the cluster version of older data",
+				"from", storedVersion, "to", peer.MinClusterVersion)
 		}
 	}
 	return nil

@@ -91,7 +91,9 @@ func (r *coordinationRecorder) applyCoordinationCommand() {
 	key, token, epoch := contender.Key, contender.Token, r.drawEpoch(contender.Lease)
 	switch r.random.IntN(16) {
 	case 0, 1, 2, 3, 4:
-		r.applyCounted(fsm.KindRelease, &coordinationpb.ReleaseRequest{Key: key, Lease: contender.Lease, Epoch: epoch, Token: token})
+		r.applyCounted(fsm.KindRelease, &coordinationpb.ReleaseRequest{
+			Key: key, Lease: contender.Lease, Epoch: epoch, Token: token,
+		})
 	case 5, 6:
 		r.applyCounted(fsm.KindProclaim, &coordinationpb.ProclaimRequest{
 			Key: key, Lease: contender.Lease, Epoch: epoch, Token: token, Value: r.drawKey(),
@@ -106,7 +108,9 @@ func (r *coordinationRecorder) applyCoordinationCommand() {
 		})
 	case 10:
 		r.epochs[leaseID]++
-		r.applyCounted(fsm.KindRaiseEpoch, &coordinationpb.RaiseEpochRequest{Lease: leaseID, Epoch: r.drawEpoch(leaseID)})
+		r.applyCounted(fsm.KindRaiseEpoch, &coordinationpb.RaiseEpochRequest{
+			Lease: leaseID, Epoch: r.drawEpoch(leaseID),
+		})
 	default:
 		r.applyCounted(fsm.KindAcquire, &coordinationpb.AcquireRequest{
 			Name: name, Lease: leaseID, Epoch: r.drawEpoch(leaseID), Value: r.drawKey(),

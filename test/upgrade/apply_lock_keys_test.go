@@ -62,7 +62,8 @@ func (l *logRecorder) applyLockKeyWrite() {
 		l.applyAndDigestResponse(fsm.KindTxn, txn)
 	case 6: // A package's contender with its wait marker.
 		txn := buildCreation(contender)
-		marker := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/waiting", contender.Key), Value: contender.Key, Lease: leaseID}
+		markerKey := fmt.Appendf(nil, "%s/waiting", contender.Key)
+		marker := &pb.PutRequest{Key: markerKey, Value: contender.Key, Lease: leaseID}
 		txn.Success = append(txn.Success, wrapPut(marker))
 		l.applyAndDigestResponse(fsm.KindTxn, txn)
 	case 7: // A package's guard, or a try-lock.

@@ -58,9 +58,10 @@ func newLockJournal(t *testing.T, lockName string, ttlSeconds int, environment .
 func (j *lockJournal) startWorker(source release, kind workerKind, endpoints ...string) *cluster.Process {
 	name := source.getWorkerName(kind)
 	j.workerNames = append(j.workerNames, name)
+	pythonPath := "PYTHONPATH=" + source.getPath(j.t, "python/src")
 	program := map[workerKind][]string{
 		goWorker:      {source.getPath(j.t, "lockworker")},
-		pythonWorker:  {"PYTHONPATH=" + source.getPath(j.t, "python/src"), "/usr/bin/python3", "testdata/lock_worker.py"},
+		pythonWorker:  {pythonPath, "/usr/bin/python3", "testdata/lock_worker.py"},
 		commandWorker: {"sh", "testdata/lock_worker.sh", source.getPath(j.t, "quorate")},
 	}[kind]
 	arguments := []string{strings.Join(endpoints, ","), j.lockName, strconv.Itoa(j.ttlSeconds), j.path, name}
@@ -118,7 +119,8 @@ func (j *lockJournal) startEtcdWorker(name string, client *clientv3.Client, acqu
 	worker.Go(func() {
 		defer sections.Close()
 		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			session, err := concurrency.NewSession(client, concurrency.WithTTL(j.ttlSeconds), concurrency.WithContext(ctx))
+			session, err := concurrency.NewSession(client,
+				concurrency.WithTTL(j.ttlSeconds), concurrency.WithContext(ctx))
 			if err != nil {
 				continue
 			}
@@ -140,7 +142,7 @@ func revokeLease(ctx context.Context, client *clientv3.Client, leaseID clientv3.
 	}
 }
 
-// readSections checks the journal. It returns the workers in the order of their grants, and the one that holds the lock.
+// readSections checks the journal. It returns the workers in the order of their grants, and the holder.
 func (j *lockJournal) readSections() (grantees []string, holder string) {
 	j.t.Helper()
 	var lastToken int64

@@ -124,13 +124,14 @@ func TestOlderFounderIsRefused(t *testing.T) {
 }
 
 // startUnreadyProxy starts a proxy that is not expected to become ready, and returns a function that writes through it.
-func startUnreadyProxy(t *testing.T, commandPrefix []string, upstream string) (_ *cluster.Process, putKey func() error) {
+func startUnreadyProxy(t *testing.T, commandPrefix []string, upstream string) (*cluster.Process, func() error) {
 	address := "unix:" + filepath.Join(testutil.MakeMemoryDirectory(t), "socket")
 	proxy := cluster.NewProcess(t, "proxy", "proxy", "--listen", address, "--endpoints", upstream)
 	proxy.CommandPrefix = commandPrefix
 	proxy.Start()
 	proxy.WaitForLog("serving clients")
-	client := testutil.RequireResult(clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()}))(t)
+	config := clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()}
+	client := testutil.RequireResult(clientv3.New(config))(t)
 	t.Cleanup(func() { client.Close() })
 	return proxy, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -181,7 +182,8 @@ func TestAmbiguousContenderInOlderDataNeedsChoice(t *testing.T) {
 	for _, leaseID := range []clientv3.LeaseID{formerLeaseID, testutil.RequireResult(client.Grant(ctx, 3600))(t).ID} {
 		testutil.RequireResult(client.Put(ctx, holderKey, "", clientv3.WithLease(leaseID)))(t)
 	}
-	testutil.RequireResult(client.Compact(ctx, testutil.RequireResult(client.Put(ctx, "later", ""))(t).Header.Revision))(t)
+	laterRevision := testutil.RequireResult(client.Put(ctx, "later", ""))(t).Header.Revision
+	testutil.RequireResult(client.Compact(ctx, laterRevision))(t)
 	stopAll(c, nil)
 	replica.Start()
 	const exitNoRestart = 78

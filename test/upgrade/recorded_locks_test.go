@@ -48,7 +48,8 @@ func writeRecordedLocks(t *testing.T, c *cluster.Cluster) {
 	}
 	var workers []*cluster.Process
 	startWorker := func(name string) *lockJournal {
-		journal := newLockJournal(t, name, recordedLockTTLSeconds, "QUORATE_USER=root", "QUORATE_PASSWORD=root-password")
+		journal := newLockJournal(t, name, recordedLockTTLSeconds,
+			"QUORATE_USER=root", "QUORATE_PASSWORD=root-password")
 		workers = append(workers, journal.startWorker(previousRelease, goWorker, c.GetEndpoints()...))
 		return journal
 	}
@@ -73,7 +74,8 @@ func writeRecordedLocks(t *testing.T, c *cluster.Cluster) {
 // describeLocks lists the keys of the recorded locks.
 func describeLocks(t *testing.T, c *cluster.Cluster) string {
 	var description strings.Builder
-	response := testutil.RequireResult(newUserClient(t, c, "root").Get(t.Context(), recordedLockPrefix, clientv3.WithPrefix()))(t)
+	root := newUserClient(t, c, "root")
+	response := testutil.RequireResult(root.Get(t.Context(), recordedLockPrefix, clientv3.WithPrefix()))(t)
 	for _, stored := range response.Kvs {
 		fmt.Fprintf(&description, "%s is %q, from revision %d to %d, on lease %x\n",
 			stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Lease)
@@ -123,7 +125,8 @@ func requireState(
 
 // checkRestoredLocks requires that a restore has ended the queued locks, and kept the try-lock as a leased key.
 func checkRestoredLocks(t *testing.T, c *cluster.Cluster) {
-	if actual := describeLocks(t, c); !strings.HasPrefix(actual, tryLock+` is "owner"`) || strings.Count(actual, "\n") != 1 {
+	actual := describeLocks(t, c)
+	if !strings.HasPrefix(actual, tryLock+` is "owner"`) || strings.Count(actual, "\n") != 1 {
 		t.Errorf("the keys of the locks are\n%sexpected only the try-lock", actual)
 	}
 }

@@ -81,7 +81,8 @@ func (c *loadedCluster) requireCoordinationFails(addresses ...string) {
 		request.Lease = int64(testutil.RequireResult(client.Grant(ctx, 60))(c.t).ID)
 		_, err := coordinationpb.NewCoordinationClient(client.ActiveConnection()).Acquire(ctx, request)
 		reason := coordinationpb.GetFailure(err).GetReason()
-		if reason != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED || !strings.Contains(err.Error(), "upgrade finalize") {
+		if reason != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED ||
+			!strings.Contains(err.Error(), "upgrade finalize") {
 			c.t.Errorf("Acquire at %s returned %v, expected a refusal that names `upgrade finalize`", address, err)
 		}
 	}
@@ -100,7 +101,9 @@ func (c *loadedCluster) startProxyPair(rackPrefix, hostPrefix []string) (rack, h
 func (c *loadedCluster) startLockWorkers(paths [][]string) {
 	const ttlSeconds = 40
 	files := testutil.RequireResult(c.Certificates.IssueClient("worker"))(c.t)
-	environment := []string{"QUORATE_CACERT=" + files.TrustedCA, "QUORATE_CERT=" + files.Certificate, "QUORATE_KEY=" + files.Key}
+	environment := []string{
+		"QUORATE_CACERT=" + files.TrustedCA, "QUORATE_CERT=" + files.Certificate, "QUORATE_KEY=" + files.Key,
+	}
 	for lockIndex, holderKind := range workerKinds {
 		journal := newLockJournal(c.t, "upgrade/"+string(holderKind), ttlSeconds, environment...)
 		c.journals = append(c.journals, journal)
@@ -171,9 +174,12 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	_, hostBehindNewRack := c.startProxyPair(nil, previousPrefix)
 	c.ProxyCommandPrefix = nil
 	hostBehindPreviousRack, newProxy := c.StartProxyTo([]string{previousRack.ClientAddress}), c.StartProxy()
-	proxies := []string{previousHost.ClientAddress, hostBehindNewRack.ClientAddress, hostBehindPreviousRack.ClientAddress}
+	proxies := []string{
+		previousHost.ClientAddress, hostBehindNewRack.ClientAddress, hostBehindPreviousRack.ClientAddress,
+	}
 	c.recorder = testutil.RequireResult(audit.StartRecorder(audit.Config{
-		Replicas: c.GetEndpoints(), Proxies: proxies, TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
+		Replicas: c.GetEndpoints(), Proxies: proxies,
+		TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
 	}))(t)
 	defer c.recorder.Close()
 	c.startLockWorkers([][]string{proxies[:1], proxies[1:2], proxies[2:], c.GetEndpoints()})

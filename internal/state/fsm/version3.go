@@ -9,7 +9,8 @@ import (
 
 // This file converts the state of releases 0.1 to 0.3, in which a contender left its queue with its lease.
 
-// findMovedContenders returns the contenders that a put has moved to another lease before Version4, and none from then on.
+// findMovedContenders returns the contenders that a put has moved to another lease before Version4,
+// and none from then on.
 func (m *Machine) findMovedContenders() []kv.KeyValue {
 	if m.GetVersion() >= Version4 {
 		return nil
@@ -20,16 +21,19 @@ func (m *Machine) findMovedContenders() []kv.KeyValue {
 // indexRestoredMoves fills movedContenders from the history of a restored store.
 func (m *Machine) indexRestoredMoves() error {
 	skipDeletion := func(_, _ []byte) bool { return false }
-	return m.store.ReadHistory(m.store.GetCompactRevision()+1, m.store.GetRevision(), skipDeletion, func(event *kv.Event) bool {
-		if !event.IsDelete && event.Previous.Version != 0 && event.Previous.Lease != event.Lease && coord.IsContender(&event.Previous) {
+	firstRevision := m.store.GetCompactRevision() + 1
+	return m.store.ReadHistory(firstRevision, m.store.GetRevision(), skipDeletion, func(event *kv.Event) bool {
+		isMove := !event.IsDelete && event.Previous.Version != 0 && event.Previous.Lease != event.Lease
+		if isMove && coord.IsContender(&event.Previous) {
 			m.movedContenders[m.store.FindKeyID(event.Key)] = struct{}{}
 		}
 		return true
 	})
 }
 
-// isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its oldest retained version.
-// Any goroutine may call it. The result determines how the entry that raises the cluster version to 4 applies.
+// isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its
+// oldest retained version. Any goroutine may call it.
+// The result determines how the entry that raises the cluster version to 4 applies.
 func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 	if keyValue.Lease == 0 || !keyValue.MayBeMovedContender() {
 		return false
@@ -38,7 +42,8 @@ func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 	return coord.IsContender(&oldest)
 }
 
-// IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because the cluster version is below Version4.
+// IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because
+// the cluster version is below Version4.
 func (m *Machine) IsUnmarkedContender(keyValue *kv.KeyValue) bool {
 	return m.GetVersion() < Version4 && m.isMovedContender(keyValue)
 }

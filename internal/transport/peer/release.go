@@ -18,8 +18,10 @@ func checkRelease(remote hello) error {
 // checkFinalized refuses a peer of release 0.4 until one of the two members has promised MinClusterVersion.
 // Without that promise, the peer would still accept the releases that checkRelease refuses.
 func checkFinalized(local, remote hello) error {
-	if remote.SupportedVersion == MinClusterVersion && max(local.PromisedVersion, remote.PromisedVersion) < MinClusterVersion {
-		return fmt.Errorf("%q runs release 0.4 below cluster version %d: run `quorate upgrade finalize` of release 0.4 first, "+
+	promisedVersion := max(local.PromisedVersion, remote.PromisedVersion)
+	if remote.SupportedVersion == MinClusterVersion && promisedVersion < MinClusterVersion {
+		return fmt.Errorf("%q runs release 0.4 below cluster version %d: "+
+			"run `quorate upgrade finalize` of release 0.4 first, "+
 			"or stop all replicas, and then start all of them with release 0.5", remote.Name, MinClusterVersion)
 	}
 	return nil

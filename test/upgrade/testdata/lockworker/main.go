@@ -1,4 +1,5 @@
-// Command lockworker takes one lock in a loop, and records each critical section. It builds with every release since 0.4.
+// Command lockworker takes one lock in a loop, and records each critical section.
+// It builds with every release since 0.4.
 //
 // Usage: lockworker ENDPOINTS LOCK TTL_SECONDS SECTION_LOG WORKER_NAME. See lockJournal in test/upgrade.
 package main
