@@ -85,6 +85,8 @@ func (l *Lock) createContender(ctx context.Context, value string, shouldWait boo
 	s := l.sharedSession
 	var response *coordinationpb.AcquireResponse
 	err := s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) (err error) {
+		// The response tells the contender's state at a time after this renewal.
+		l.confirmedTime.Store(s.renewalSendTime.Load())
 		l.isLoginSkipped = l.client.connection.isLoginSkipped(ctx)
 		response, err = stub.Acquire(ctx, &coordinationpb.AcquireRequest{
 			Name: []byte(l.Name), Lease: s.leaseID, Epoch: epoch, Value: []byte(value),

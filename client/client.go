@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -86,9 +85,6 @@ type Client struct {
 	deadlineChecks sync.Once
 	// waiterProbes limits the probes of the main connection to those that one lease causes.
 	waiterProbes rate.Sometimes
-	// retrySlots has the capacity maxRetryCount. retrySucceeded is closed and replaced when a rejected lease is renewed.
-	retrySlots     chan struct{}
-	retrySucceeded atomic.Pointer[chan struct{}]
 
 	// mutex also guards the mutable state of all sessions and locks. It is never held during a call.
 	mutex sync.Mutex
@@ -120,11 +116,9 @@ func New(config Config) (*Client, error) {
 		leases:       leasePool{usageByName: map[string]*slotUsage{}},
 		coordination: coordinationpb.NewCoordinationClient(connection),
 		renewer:      renewer{connection: connection},
-		retrySlots:   make(chan struct{}, maxRetryCount),
 	}
 	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)
-	c.retrySucceeded.Store(new(make(chan struct{})))
 	return c, nil
 }
 
@@ -175,5 +169,13 @@ func joinContexts(parent, other context.Context) (context.Context, context.Cance
 	return ctx, func(cause error) {
 		stop()
 		cancel(cause)
+	}
+}
+
+// sendSignal wakes the receiver of signal, whose capacity is 1, without blocking.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }

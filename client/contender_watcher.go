@@ -52,7 +52,7 @@ func (w *contenderWatcher) addLockLocked(l *Lock) {
 	l.watchID = w.lastWatchID
 	w.watches[l.watchID] = &contenderWatch{lock: l}
 	w.unsentCreations = append(w.unsentCreations, l.watchID)
-	w.wakeSender()
+	sendSignal(w.requestSignal)
 	if !w.isRunning {
 		w.isRunning = true
 		go w.runStreams()
@@ -62,7 +62,7 @@ func (w *contenderWatcher) addLockLocked(l *Lock) {
 func (w *contenderWatcher) removeLockLocked(l *Lock) {
 	if watch := w.watches[l.watchID]; watch != nil && watch.isCreated {
 		w.unsentCancellations = append(w.unsentCancellations, l.watchID)
-		w.wakeSender()
+		sendSignal(w.requestSignal)
 	}
 	delete(w.watches, l.watchID)
 }
@@ -82,13 +82,6 @@ func (w *contenderWatcher) suspendWatchLocked(l *Lock, err error) {
 func (w *contenderWatcher) resumeWatchLocked(l *Lock) {
 	if l.watchID == watchSuspended {
 		w.addLockLocked(l)
-	}
-}
-
-func (w *contenderWatcher) wakeSender() {
-	select {
-	case w.requestSignal <- struct{}{}:
-	default:
 	}
 }
 
@@ -210,7 +203,7 @@ func (w *contenderWatcher) handleResponse(response *etcdserverpb.WatchResponse, 
 	case watch == nil:
 		if response.Created && !response.Canceled {
 			w.unsentCancellations = append(w.unsentCancellations, id)
-			w.wakeSender()
+			sendSignal(w.requestSignal)
 		}
 	case response.Canceled || response.CompactRevision > 0:
 		w.suspendWatchLocked(watch.lock, cancelErr)

@@ -117,8 +117,6 @@ func (l *Lock) joinSharedLeaseLocked() (hasLease bool) {
 	l.ctx, l.cancel = context.WithCancelCause(s.cluster.ctx)
 	l.sharedSession = s
 	l.session.Store(s)
-	// A mark follows the Acquire, and so also this renewal.
-	l.confirmedTime.Store(s.renewalSendTime.Load())
 	s.locks[l] = struct{}{}
 	s.keyBytes += len(l.Key)
 	return true

@@ -46,6 +46,8 @@ type link struct {
 	// restartedCallCount counts the calls that the client has already canceled once by leaving a link. On a narrow network, probes
 	// wait behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
 	restartedCallCount atomic.Int64
+	// renewals is nil before the first renewal on the link.
+	renewals atomic.Pointer[renewalStream]
 }
 
 func newLink(address string, security credentials.TransportCredentials) (*link, error) {

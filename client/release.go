@@ -70,17 +70,21 @@ func (l *Lock) runRelease() {
 // releaseContender returns when the key is gone or its lease is no longer renewed, because other locks keep that alive.
 func (l *Lock) releaseContender() error {
 	s := l.sharedSession
-	for s.finishedCtx.Err() == nil && l.sendRelease(s.finishedCtx) != nil {
+	for s.finishedCtx.Err() == nil {
+		err := l.sendRelease(s.finishedCtx)
+		if err == nil {
+			return nil
+		}
+		if hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED) {
+			s.endSession(ErrLeaseEnded)
+		}
 		// The release is rejected, as after the loss of a permission.
 		if s.retireIfUnused() {
 			return s.Close()
 		}
 		sleepUnlessDone(s.finishedCtx, s.scaleTTL(retryFraction))
 	}
-	if s.finishedCtx.Err() != nil {
-		return s.Close()
-	}
-	return nil
+	return s.Close()
 }
 
 func (l *Lock) sendRelease(ctx context.Context) error {

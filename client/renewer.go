@@ -2,13 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"quorate/api/coordinationpb"
+	"google.golang.org/grpc/status"
 )
 
 // renewer sends renewals on a connection of their own, where they do not wait behind the client's large responses.
@@ -29,31 +28,49 @@ type renewer struct {
 // links, which a proxy answers only after earlier writes.
 var assumedIdentity = &serverIdentity{}
 
-// renewal is the answer to one attempt.
-type renewal struct {
-	// sendTime is a readClock time.
-	sendTime time.Duration
-	response *coordinationpb.RenewResponse
-	err      error
-	// link is nil for the main connection.
-	link *link
-}
-
 // renewLease returns the first definite answer, or the cause of the end of s. It adds an attempt at every hedgeDelay.
 func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) renewal {
-	ctx, cancel := context.WithCancel(s.ctx)
-	answers := make(chan renewal)
 	primary := r.getPrimary(s.cluster)
-	primaryCtx, endPrimary := context.WithCancel(ctx)
-	go func() {
-		defer endPrimary()
-		r.renewOnLink(ctx, s, primary, answers)
-	}()
 	ticker := time.NewTicker(hedgeDelay)
 	defer ticker.Stop()
-	primaryFailed := primaryCtx.Done()
+	stream := primary.renewals.Load()
+	if stream == nil || primary.identity.Load() == assumedIdentity {
+		return r.renewWithHedging(s, primary, nil, ticker, hedgeDelay)
+	}
+	// The usual renewal needs no goroutine and no token.
+	answers := stream.startRenewal(s.leaseID)
+	select {
+	case answer := <-answers:
+		if answer.err == nil || answer.response != nil && !stream.isLoginSkipped {
+			return answer
+		}
+		return r.renewWithHedging(s, primary, nil, ticker, hedgeDelay)
+	case <-ticker.C:
+		return r.renewWithHedging(s, primary, answers, ticker, hedgeDelay)
+	case <-s.ctx.Done():
+		return renewal{err: context.Cause(s.ctx)}
+	}
+}
+
+// renewWithHedging continues renewLease. lateAnswers is nil, or belongs to a renewal on primary that is late.
+func (r *renewer) renewWithHedging(
+	s *Session, primary *link, lateAnswers <-chan renewal, ticker *time.Ticker, hedgeDelay time.Duration,
+) renewal {
+	ctx, cancel := context.WithCancel(s.ctx)
+	answers := make(chan renewal)
+	primaryFailed := make(chan struct{})
+	go func() {
+		if !forwardSuccess(ctx, lateAnswers, answers) && !r.renewOnLink(ctx, s, primary, answers) {
+			close(primaryFailed)
+		}
+	}()
+	hedge := sync.OnceFunc(func() { go r.renewOnMainConnection(ctx, s, answers) })
+	isLate := lateAnswers != nil
 	var attemptedAlternative *link
-	for isHedged := false; ; isHedged = true {
+	for failure := primaryFailed; ; {
+		if isLate {
+			hedge()
+		}
 		select {
 		case answer := <-answers:
 			go r.selectPrimary(ctx, cancel, primary, answer.link, answers, hedgeDelay)
@@ -61,49 +78,66 @@ func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) renewal {
 		case <-ctx.Done():
 			cancel()
 			return renewal{err: context.Cause(s.ctx)}
-		case <-primaryFailed:
-			primaryFailed = nil
+		case <-failure:
+			failure = nil
 		case <-ticker.C:
+			if !isLate {
+				break
+			}
+			if alternative := r.getAlternative(s.cluster, hedgeDelay); alternative != attemptedAlternative {
+				attemptedAlternative = alternative
+				go r.renewOnLink(ctx, s, alternative, answers)
+			}
 		}
-		if !isHedged {
-			go r.renewOnMainConnection(ctx, s, answers)
-		} else if alternative := r.getAlternative(s.cluster, hedgeDelay); alternative != attemptedAlternative {
-			attemptedAlternative = alternative
-			go r.renewOnLink(ctx, s, alternative, answers)
-		}
+		isLate = true
+	}
+}
+
+// forwardSuccess waits for an answer from source, unless that is nil, and passes it on if it has no error.
+func forwardSuccess(ctx context.Context, source <-chan renewal, answers chan<- renewal) (isForwarded bool) {
+	if source == nil {
+		return false
+	}
+	select {
+	case answer := <-source:
+		return answer.err == nil && deliverAnswer(ctx, answer, answers)
+	case <-ctx.Done():
+		return false
 	}
 }
 
 func (r *renewer) renewOnMainConnection(ctx context.Context, s *Session, answers chan<- renewal) {
 	var answer renewal
-	answer.err = r.connection.sendRequest(ctx, true, answer.buildSender(s.leaseID))
-	answer.deliverAnswer(ctx, answers)
+	err := r.connection.sendRequest(ctx, true, r.buildSender(s.leaseID, &answer))
+	deliverAnswer(ctx, renewal{sendTime: answer.sendTime, response: answer.response, err: err}, answers)
 }
 
-// renewOnLink returns without an answer if l breaks.
-func (r *renewer) renewOnLink(ctx context.Context, s *Session, l *link, answers chan<- renewal) {
-	answer := renewal{link: l}
-	for delay := minRetryDelay; !l.isBroken.Load(); delay = min(2*delay, maxRetryDelay) {
-		answer.err = r.connection.sendAttempt(ctx, l, answer.buildSender(s.leaseID))
-		if isDefinite(answer.err) || errors.Is(answer.err, ErrUnsupportedServer) {
-			answer.deliverAnswer(ctx, answers)
-			return
+// renewOnLink repeats the renewal until it has a definite answer, ctx ends or l breaks.
+func (r *renewer) renewOnLink(ctx context.Context, s *Session, l *link, answers chan<- renewal) (isAnswered bool) {
+	for delay := minRetryDelay; ctx.Err() == nil && !l.isBroken.Load(); delay = min(2*delay, maxRetryDelay) {
+		var answer renewal
+		err := r.connection.sendAttempt(ctx, l, r.buildSender(s.leaseID, &answer))
+		if isDefinite(err) {
+			return deliverAnswer(ctx, renewal{sendTime: answer.sendTime, response: answer.response, err: err, link: l}, answers)
 		}
-		if !sleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
-			return
-		}
+		sleepUnlessDone(ctx, delay/2+rand.N(delay/2))
 	}
+	return false
 }
 
-func (a *renewal) buildSender(leaseID int64) sendFunc {
-	return func(ctx context.Context, l *link) (err error) {
+// buildSender returns a function that makes one attempt, and stores its answer.
+func (r *renewer) buildSender(leaseID int64, answer *renewal) sendFunc {
+	return func(ctx context.Context, l *link) error {
 		seenRevision := l.cluster.highestRevision.Load()
-		a.sendTime = readClock()
-		a.response, err = coordinationpb.NewCoordinationClient(l).Renew(ctx, &coordinationpb.RenewRequest{Lease: leaseID})
-		if err != nil || l.identity.Load() != assumedIdentity {
-			return err
+		select {
+		case *answer = <-r.connection.getRenewalStream(ctx, l).startRenewal(leaseID):
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
 		}
-		if a.response.Header.GetRevision() < seenRevision {
+		if answer.err != nil || l.identity.Load() != assumedIdentity {
+			return answer.err
+		}
+		if answer.response.Header.GetRevision() < seenRevision {
 			// Only the probe tells a server that lags from one that was rolled back.
 			return l.identifyServer(ctx, l.cluster)
 		}
@@ -112,10 +146,12 @@ func (a *renewal) buildSender(leaseID int64) sendFunc {
 	}
 }
 
-func (a *renewal) deliverAnswer(ctx context.Context, answers chan<- renewal) {
+func deliverAnswer(ctx context.Context, answer renewal, answers chan<- renewal) (isDelivered bool) {
 	select {
-	case answers <- *a:
+	case answers <- answer:
+		return true
 	case <-ctx.Done():
+		return false
 	}
 }
 

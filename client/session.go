@@ -28,9 +28,6 @@ const (
 	retryFraction = 0.1
 )
 
-// maxRetryCount limits a client's concurrent renewals of rejected leases, which would delay those of permitted ones.
-const maxRetryCount = 64
-
 // releaseTimeout bounds the wait of Close and Unlock. The release continues until the Client is closed.
 const releaseTimeout = 5 * time.Second
 
@@ -179,15 +176,10 @@ func (s *Session) getTimeUntil(ttlFraction float64) time.Duration {
 func (s *Session) maintainLease() {
 	c := s.client
 	delay := s.getTimeUntil(renewFraction)
-	for isRejected := false; sleepUnlessDone(s.ctx, delay) && !s.abandonIdleLease(); {
-		if isRejected {
-			isRejected = !s.retryRejectedRenewal()
-		} else {
-			isRejected = !s.sendRenewal()
-		}
-		delay = max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))
-		if isRejected {
-			delay = s.scaleTTL(retryFraction)
+	for sleepUnlessDone(s.ctx, delay) && !s.abandonIdleLease() {
+		delay = s.scaleTTL(retryFraction)
+		if s.sendRenewal() {
+			delay = max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))
 		}
 	}
 	// In another cluster, the same ID may be another client's lease.
@@ -196,9 +188,15 @@ func (s *Session) maintainLease() {
 	}
 	s.release()
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	delete(c.sessions, s)
-	c.mutex.Unlock()
 	s.finish()
+	// The caller need not unlock a lock that has ended with its lease.
+	for l := range s.locks {
+		if l.state == lockHeld && l.session.Load() == s {
+			l.startReleaseLocked()
+		}
+	}
 }
 
 // abandonIdleLease ends a session for locks that has none.
@@ -213,32 +211,12 @@ func (s *Session) abandonIdleLease() (isAbandoned bool) {
 	return true
 }
 
-// retryRejectedRenewal waits for one of maxRetryCount slots, or until another rejected lease is renewed,
-// which suggests a restored permission.
-func (s *Session) retryRejectedRenewal() (isRenewed bool) {
-	c := s.client
-	select {
-	case c.retrySlots <- struct{}{}:
-		defer func() { <-c.retrySlots }()
-	case <-*c.retrySucceeded.Load():
-	case <-s.ctx.Done():
-		return false
-	}
-	if !s.sendRenewal() {
-		return false
-	}
-	close(*c.retrySucceeded.Swap(new(make(chan struct{}))))
-	return true
-}
-
 func (s *Session) sendRenewal() (isRenewed bool) {
 	answer := s.client.renewer.renewLease(s, s.scaleTTL(retryFraction))
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	s.checkDeadlinesLocked()
 	switch {
-	case errors.Is(answer.err, ErrUnsupportedServer):
-		s.endSessionLocked(answer.err)
 	case answer.err != nil:
 		// A lease with a key that the user may no longer write would also reject the commands of new locks.
 		s.retireLeaseLocked()

@@ -62,6 +62,7 @@ func (l *Lock) moveToNewLease() error {
 	c.mutex.Lock()
 	l.ownSession = own
 	own.locks[l] = struct{}{}
+	l.confirmedTime.Store(min(l.confirmedTime.Load(), own.renewalSendTime.Load()))
 	c.mutex.Unlock()
 	revision, err := l.sendTransfer(own)
 	if err != nil {
@@ -70,7 +71,6 @@ func (l *Lock) moveToNewLease() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.session.Store(own)
-	l.confirmedTime.Store(min(l.confirmedTime.Load(), own.renewalSendTime.Load()))
 	l.verifiedRevision = max(l.verifiedRevision, revision)
 	if own.ctx.Err() != nil {
 		l.cancel(context.Cause(own.ctx))

@@ -170,10 +170,7 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 		// The header of `created` can repeat the requested revision, which may be in the future.
 		w.observedRevision = max(w.observedRevision, response.GetHeader().GetRevision())
 		recordResponse()
-		select {
-		case responseSignal <- struct{}{}:
-		default:
-		}
+		sendSignal(responseSignal)
 		if w.handleResponse(response) {
 			return nil
 		}

@@ -14,7 +14,7 @@ watch was stuck [missed a break](lock-without-watch.md), and renewals [waited be
 | A waiter whose own confirmation is old | It keeps its position while its lease lives, and accepts a grant only after a confirmation | Queueing again, which protects no work |
 | An unanswered command | Later commands carry the next epoch. `RaiseEpoch`, shared by all callers, precedes a repetition | Revoking the lease, as before, would end its other locks. A repetition alone does not fence the first attempt if it fails |
 | A rejected `Release` | It is repeated, the lease takes no new lock, and is revoked after its last one | Leaving the key to expire: the other locks keep its lease alive |
-| Renewals | Unary `Renew` on a second connection. After 10% of the TTL also on the main one, and then on a new connection at each further 10% | A stream, which one rejection ends for all leases. A second selector, which doubles the spare connections and probes |
+| Renewals | One `LeaseKeepAlive` stream on a second connection, which asks the server to reject single leases. After 10% of the TTL also on the main one, and then on a new connection at each further 10% | Unary `Renew` (below). A second selector, which doubles the spare connections and probes |
 
 The renewal connection is replaced only if it is still silent 10% of the TTL after another has answered. After an election all connections answer at once,
 and following the first would make half of all clients open a connection together.

@@ -14,6 +14,13 @@ const ContenderStateField = 20850
 // LossRevisionField is the field of etcd's LeaseKeepAliveResponse that carries RenewResponse.LossRevision.
 const LossRevisionField = 15
 
+// A LeaseKeepAlive call with the metadata RejectLeasesMetadataKey = "true" stays open when the caller lacks the
+// permission for one lease. The response to that request has RejectedTTL, and no other field.
+const (
+	RejectLeasesMetadataKey = "quorate-reject-leases"
+	RejectedTTL             = -1
+)
+
 var codesByReason = map[Failure_Reason]codes.Code{
 	Failure_REASON_STALE_EPOCH:   codes.Aborted,
 	Failure_REASON_LEASE_ENDED:   codes.NotFound,

@@ -27,8 +27,15 @@ func (f libraryFixture) getStoredLease(lock *client.Lock) clientv3.LeaseID {
 	return clientv3.LeaseID(testutil.RequireResult(f.stock.Get(f.ctx, lock.Key))(f.t).Kvs[0].Lease)
 }
 
+// leaseHolder is a lock or a session.
+type leaseHolder interface {
+	Context() context.Context
+	GetTTL() time.Duration
+	GetRemainingTTL() time.Duration
+}
+
 // waitForRenewal returns once a renewal that was sent after this call has extended lock.
-func waitForRenewal(t *testing.T, lock *client.Lock) {
+func waitForRenewal(t *testing.T, lock leaseHolder) {
 	t.Helper()
 	startTime := time.Now()
 	testutil.WaitUntil(t, "the lock is extended", func() bool {
@@ -76,7 +83,7 @@ func TestThousandsOfLocksShareOneLease(t *testing.T) {
 	}
 	// The bound leaves room for probes, hedged renewals and failovers on a busy machine.
 	for _, method := range []string{
-		coordinationpb.Coordination_Renew_FullMethodName, coordinationpb.Coordination_ListContenders_FullMethodName,
+		etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, coordinationpb.Coordination_ListContenders_FullMethodName,
 		etcdserverpb.Watch_Watch_FullMethodName, etcdserverpb.KV_Txn_FullMethodName,
 	} {
 		if callCount := counts.getCounter(method).Load(); callCount > lockCount/100 {

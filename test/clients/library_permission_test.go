@@ -4,17 +4,12 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
-	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -30,50 +25,24 @@ func TestThousandsOfRejectedRenewalsEndNoOtherSession(t *testing.T) {
 	checkRejectedRenewals(t, 5000)
 }
 
-func TestRetriesOfRejectedRenewalsAreLimitedUntilOneSucceeds(t *testing.T) {
+func TestRejectedLeaseIsRenewedOncePermissionReturns(t *testing.T) {
 	t.Parallel()
-	const sessionCount, maxRetryCount, ttlSeconds = 100, 64, 30
-	upstream := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	var rejectedLeases sync.Map
-	var retryCount atomic.Int64
-	permits := make(chan struct{}, 1)
-	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
-		return newRelayServer(upstream, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			if info.FullMethod != coordinationpb.Coordination_Renew_FullMethodName {
-				return handleCall(service, stream)
-			}
-			var request coordinationpb.RenewRequest
-			if err := stream.RecvMsg(&request); err != nil {
-				return err
-			}
-			if _, isRetry := rejectedLeases.LoadOrStore(request.Lease, true); !isRetry {
-				return rpctypes.ErrGRPCPermissionDenied
-			}
-			retryCount.Add(1)
-			select {
-			case <-permits:
-				return stream.SendMsg(&coordinationpb.RenewResponse{Lease: request.Lease, TtlSeconds: ttlSeconds})
-			case <-stream.Context().Done():
-				retryCount.Add(-1)
-				return stream.Context().Err()
-			}
-		})
-	})
-	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttlSeconds * time.Second})
-	var openers errgroup.Group
-	for range sessionCount {
-		openers.Go(func() error {
-			_, err := store.NewSession(t.Context())
-			return err
-		})
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	ctx := testutil.NewContext(t)
+	enableAuth(t, c.NewClient())
+	root, proxy := logInUser(t, c, "root"), c.StartProxy()
+	config := client.Config{Endpoints: []string{proxy.ClientAddress}, Username: "worker", Password: "worker", TTL: 15 * time.Second}
+	store := openLibrary(t, config)
+	rejected := testutil.RequireResult(store.NewSession(ctx))(t)
+	testutil.RequireResult(root.Put(ctx, "denied", "", clientv3.WithLease(rejected.GetLease())))(t)
+	// The renewal of permitted follows that of rejected on one stream.
+	permitted := testutil.RequireResult(store.NewSession(ctx))(t)
+	waitForRenewal(t, permitted)
+	if rejected.GetRemainingTTL() > config.TTL*4/5 {
+		t.Fatalf("the remaining TTL is %v, expected a rejected renewal", rejected.GetRemainingTTL())
 	}
-	testutil.RequireNoError(t, openers.Wait())
-	testutil.WaitUntil(t, "the retries have started", func() bool { return retryCount.Load() >= maxRetryCount })
-	time.Sleep(time.Second)
-	// A hedged attempt or a change of the link counts a retry twice.
-	testutil.WaitUntil(t, "the retries are at their limit", func() bool { return retryCount.Load() == maxRetryCount })
-	permits <- struct{}{}
-	testutil.WaitUntil(t, "all leases are retried", func() bool { return retryCount.Load() >= sessionCount })
+	testutil.RequireResult(root.Delete(ctx, "denied"))(t)
+	waitForRenewal(t, rejected)
 }
 
 // checkRejectedRenewals revokes the permission of deniedCount sessions. As many others must survive.

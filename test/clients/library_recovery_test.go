@@ -21,7 +21,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -116,7 +115,7 @@ func TestLibraryHoldsMoreLocksThanStreamLimit(t *testing.T) {
 	var streamCount, refusalCount atomic.Int64
 	endpoint, _ := startRestartableServer(t, func() *grpc.Server {
 		return newRelayServer(f.stock, func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handleCall grpc.StreamHandler) error {
-			if info.FullMethod == etcdserverpb.Watch_Watch_FullMethodName || info.FullMethod == coordinationpb.Coordination_Renew_FullMethodName {
+			if info.FullMethod == etcdserverpb.Watch_Watch_FullMethodName || info.FullMethod == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
 				defer streamCount.Add(-1)
 				if streamCount.Add(1) > maxStreamCount {
 					refusalCount.Add(1)

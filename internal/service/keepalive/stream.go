@@ -3,11 +3,13 @@ package keepalive
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -17,6 +19,8 @@ const (
 	maxStartedRenewals = 1024
 	// maxQueuedRenewals ends a stream whose queue grows although its credit is withheld.
 	maxQueuedRenewals = 1 << 17
+	// responseTTLField is that of a LeaseKeepAliveResponse.
+	responseTTLField = 3
 )
 
 // Renewer renews the leases of a Stream.
@@ -104,9 +108,15 @@ func (s *Stream) AdvanceLocked(flushQueue *rpc.FlushQueue) {
 }
 
 // CompleteRenewal sends a copy of response in the order of the requests, or ends the stream if err is not nil.
+// A client can ask for a response instead of a permission error, which concerns only one of its leases.
 func (s *Stream) CompleteRenewal(flushQueue *rpc.FlushQueue, ordinal uint64, response [][]byte, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
+	if errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) && !s.isFinished &&
+		s.Transport.GetMetadata(coordinationpb.RejectLeasesMetadataKey) == "true" {
+		response = [][]byte{wire.AppendInt(nil, responseTTLField, coordinationpb.RejectedTTL)}
+		err = nil
+	}
 	switch {
 	case err != nil:
 		s.FinishLocked(flushQueue, err)
