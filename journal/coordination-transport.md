@@ -59,5 +59,6 @@ the cancellation of each finished waiter's watch already ends the pause.
 
 With 8,000 locks the four cores are saturated: 33,000-36,000 grants/s directly, at 84-91 µs over all replicas, and 16,000-19,000 through two tiers.
 The pollers take 26-27 µs of that, for two calls, two watch requests and an event, and no function stands out. Most of the rest is apply, on each replica.
+After apply had become cheaper, one run gave 47,000 at 69 µs directly, and 20,000 through two tiers. 59,000 waiters joined on one stream in 0.8 s and 1.4 s.
 
 Saturated proxies queue the creation of watches behind commands. A grant then precedes its subscription and needs the fetch after all, and the p99 of a handover reached 2 s.

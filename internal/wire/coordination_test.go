@@ -31,7 +31,8 @@ func FuzzDecodeLockRequests(f *testing.F) {
 		actualRelease := &coordinationpb.ReleaseRequest{
 			Key: release.Key, Lease: release.Lease, Epoch: release.Epoch, Token: release.Token,
 		}
-		if isValid && !(proto.Equal(actualAcquire, &expectedAcquire) && proto.Equal(actualRelease, &expectedRelease)) {
+		isEqual := proto.Equal(actualAcquire, &expectedAcquire) && proto.Equal(actualRelease, &expectedRelease)
+		if isValid && !isEqual {
 			t.Fatalf("decoded %v and %v, expected %v and %v", actualAcquire, actualRelease, &expectedAcquire, &expectedRelease)
 		}
 	})
