@@ -8,10 +8,28 @@ import (
 // IsContenderKey reports whether key is prefix followed by its own lease's ID, which puts it in the queue of a lock.
 // The ID is hexadecimal, except that the elections of npm's etcd3 write it in decimal.
 func IsContenderKey(prefix, key []byte, leaseID int64) bool {
-	var digits [20]byte
 	suffix, hasPrefix := bytes.CutPrefix(key, prefix)
-	return hasPrefix && leaseID != 0 &&
-		(bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 16)) || bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 10)))
+	if !hasPrefix || leaseID == 0 {
+		return false
+	}
+	magnitude := uint64(leaseID)
+	if leaseID < 0 {
+		magnitude = -magnitude
+		suffix, hasPrefix = bytes.CutPrefix(suffix, []byte("-"))
+	}
+	return hasPrefix && (isFormatOf(suffix, magnitude, 16) || isFormatOf(suffix, magnitude, 10))
+}
+
+// isFormatOf reports whether text is the result of strconv.FormatUint for number, which is not 0.
+// Apply calls it for every leased key, most of which differ in the last digit.
+func isFormatOf(text []byte, number, base uint64) bool {
+	for ; number != 0; number /= base {
+		if len(text) == 0 || text[len(text)-1] != "0123456789abcdef"[number%base] {
+			return false
+		}
+		text = text[:len(text)-1]
+	}
+	return len(text) == 0
 }
 
 // ParseContenderLease returns a lease ID with which key is a contender, or 0 if there is none.

@@ -76,7 +76,12 @@ func (s *Snapshot) EncodeLockStates() (data []byte) {
 // RestoreLockStates sets the states in the result of EncodeLockStates. It must directly follow DecodeTable.
 func (t *Table) RestoreLockStates(data []byte) error {
 	// DecodeTable has restored flagHasLockState, with which GetLockState reads the array.
-	t.growLockStates()
+	for lease := range t.VisitLeases {
+		if lease.HasFlag(flagHasLockState) {
+			t.growLockStates()
+			break
+		}
+	}
 	for encoded := range slices.Chunk(data, lockStateBytes) {
 		var lease *Lease
 		if len(encoded) == lockStateBytes {

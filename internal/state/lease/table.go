@@ -101,6 +101,9 @@ func (t *Table) PrefetchLease(burst *cacheline.Burst, id int64) (slotHint uint32
 	if isFound {
 		cacheline.AddValue(burst, t.slots.getElement(slotHint))
 	}
+	if isFound && slotHint < t.lockStates.length {
+		cacheline.AddValue(burst, t.lockStates.getElement(slotHint))
+	}
 	return slotHint
 }
 
