@@ -20,7 +20,8 @@ func FuzzDecodeLockRequests(f *testing.F) {
 		var expectedAcquire coordinationpb.AcquireRequest
 		var expectedRelease coordinationpb.ReleaseRequest
 		options := proto.UnmarshalOptions{DiscardUnknown: true}
-		isValid := options.Unmarshal(message, &expectedAcquire) == nil && options.Unmarshal(message, &expectedRelease) == nil
+		isValid := options.Unmarshal(message, &expectedAcquire) == nil &&
+			options.Unmarshal(message, &expectedRelease) == nil
 		if (acquire.Decode(message) == nil) != isValid || (release.Decode(message) == nil) != isValid {
 			t.Fatalf("the decoders disagree with package proto, for which isValid is %t", isValid)
 		}
@@ -33,7 +34,8 @@ func FuzzDecodeLockRequests(f *testing.F) {
 		}
 		isEqual := proto.Equal(actualAcquire, &expectedAcquire) && proto.Equal(actualRelease, &expectedRelease)
 		if isValid && !isEqual {
-			t.Fatalf("decoded %v and %v, expected %v and %v", actualAcquire, actualRelease, &expectedAcquire, &expectedRelease)
+			t.Fatalf("decoded %v and %v, expected %v and %v", actualAcquire, actualRelease, &expectedAcquire,
+				&expectedRelease)
 		}
 	})
 }
@@ -42,7 +44,8 @@ func TestAcquiredContenderHasEncodingOfGeneratedMessage(t *testing.T) {
 	key := bytes.Repeat([]byte("k"), 200)
 	record := kv.KeyValue{Key: key, Lease: -7, CreateRevision: 8, ModRevision: 9, ContenderState: kv.ContenderBroken}
 	expected, err := proto.Marshal(&coordinationpb.AcquireResponse{Contender: &coordinationpb.Contender{
-		Key: key, Lease: -7, Token: 8, ModRevision: 9, State: coordinationpb.ContenderState_CONTENDER_STATE_BROKEN, Form: 1,
+		Key: key, Lease: -7, Token: 8, ModRevision: 9, State: coordinationpb.ContenderState_CONTENDER_STATE_BROKEN,
+		Form: 1,
 	}})
 	if actual := AppendAcquiredContender(nil, &record, 1); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("the encoding is %x, expected %x; error %v", actual, expected, err)

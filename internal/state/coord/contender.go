@@ -82,6 +82,11 @@ func (c *Contender) ObservesMark() bool { return c.ChecksLoss && !c.IsShared }
 // GetPosition returns the position of c in its queue, and among the contenders of its lease.
 func (c *Contender) GetPosition() Position { return Position{c.Token, c.Key} }
 
+// CompareContenders orders contenders by their positions.
+func CompareContenders(left, right *Contender) int {
+	return left.GetPosition().Compare(right.GetPosition())
+}
+
 // isMoved reports whether the key of c does not end with the hexadecimal ID of its lease.
 func (c *Contender) isMoved() bool {
 	var digits [20]byte

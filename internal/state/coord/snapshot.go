@@ -105,7 +105,7 @@ func (t *Table) Restore(data []byte, records []kv.KeyValue) error {
 		contenders[index] = NewContender(record, origin)
 	}
 	// In this order, each list is only appended to.
-	slices.SortFunc(contenders, func(left, right *Contender) int { return left.GetPosition().Compare(right.GetPosition()) })
+	slices.SortFunc(contenders, CompareContenders)
 	for _, contender := range contenders {
 		t.Insert(contender)
 	}

@@ -42,8 +42,6 @@ type Table struct {
 	// RangeLossRevision is that of the last range delete whose contenders were too many to be visited.
 	// It is a lower bound of the loss revision of every lease that has one.
 	RangeLossRevision int64
-	// OnRemove, if set, is called by Remove.
-	OnRemove func(*Contender)
 
 	holderCount atomic.Int64
 	waiterCount atomic.Int64
@@ -62,12 +60,12 @@ type Counts struct {
 
 func isBeforeByLeaseAndName(left, right *Contender) bool {
 	order := cmp.Or(cmp.Compare(left.Lease, right.Lease), bytes.Compare(left.GetName(), right.GetName()))
-	return cmp.Or(order, left.GetPosition().Compare(right.GetPosition())) < 0
+	return cmp.Or(order, CompareContenders(left, right)) < 0
 }
 
 func isBeforeByDeadline(left, right *Contender) bool {
 	order := cmp.Compare(left.BreakDeadline, right.BreakDeadline)
-	return cmp.Or(order, left.GetPosition().Compare(right.GetPosition())) < 0
+	return cmp.Or(order, CompareContenders(left, right)) < 0
 }
 
 // NewTable returns an empty table.
@@ -113,13 +111,6 @@ func (t *Table) Insert(contender *Contender) {
 
 // Remove deletes contender, which must be present.
 func (t *Table) Remove(contender *Contender) {
-	t.removeFromIndexes(contender)
-	if t.OnRemove != nil {
-		t.OnRemove(contender)
-	}
-}
-
-func (t *Table) removeFromIndexes(contender *Contender) {
 	t.removeByName(contender)
 	t.removeByLease(contender)
 	t.countState(contender.State, -1)
@@ -226,7 +217,7 @@ func (t *Table) SetState(contender *Contender, state kv.ContenderState) {
 
 // ReplaceOrigin replaces contender by a copy with origin, and returns that.
 func (t *Table) ReplaceOrigin(contender *Contender, origin Origin) *Contender {
-	t.removeFromIndexes(contender)
+	t.Remove(contender)
 	replacement := *contender
 	replacement.Origin = origin
 	t.Insert(&replacement)

@@ -21,7 +21,7 @@ func requireContenders(t *testing.T, description string, actual, expected []*Con
 
 func selectContenders(all []*Contender, isSelected func(*Contender) bool) []*Contender {
 	selected := slices.DeleteFunc(slices.Clone(all), func(c *Contender) bool { return !isSelected(c) })
-	slices.SortFunc(selected, func(left, right *Contender) int { return left.GetPosition().Compare(right.GetPosition()) })
+	slices.SortFunc(selected, CompareContenders)
 	return selected
 }
 
@@ -63,15 +63,18 @@ func TestSearchesAgreeWithScanOfAllContenders(t *testing.T) {
 		after := Position{random.Int64N(int64(2 + step/4)), FormatKey(name, random.Int64N(40))}
 		follows := func(c *Contender) bool { return c.GetPosition().Compare(after) > 0 }
 		queue := selectContenders(all, func(c *Contender) bool { return bytes.Equal(c.GetName(), name) })
-		requireContenders(t, "the queue", slices.Collect(table.ScanQueue(name, after)), selectContenders(queue, follows))
+		requireContenders(t, "the queue", slices.Collect(table.ScanQueue(name, after)),
+			selectContenders(queue, follows))
 		requireContenders(t, "the lease", slices.Collect(table.ScanLease(leaseID, after)),
 			selectContenders(all, func(c *Contender) bool { return c.Lease == leaseID && follows(c) }))
 		requireContenders(t, "the moved part", slices.Collect(table.ScanMoved(name, leaseID, after)),
 			selectContenders(queue, func(c *Contender) bool {
 				return c.Lease == leaseID && follows(c) && !bytes.Equal(c.Key, FormatKey(name, leaseID))
 			}))
-		requireContenders(t, "the range", selectContenders(slices.Collect(table.ScanNames(name, []byte("ab"))), follows),
-			selectContenders(all, func(c *Contender) bool { return kv.IsKeyInRange(c.GetName(), name, []byte("ab")) && follows(c) }))
+		requireContenders(t, "the range",
+			selectContenders(slices.Collect(table.ScanNames(name, []byte("ab"))), follows),
+			selectContenders(all,
+				func(c *Contender) bool { return kv.IsKeyInRange(c.GetName(), name, []byte("ab")) && follows(c) }))
 		hasForm := func(c *Contender) bool { return c.Form == FormCoordination }
 		if acquired := table.FindAcquired(name); (acquired != nil) != slices.ContainsFunc(queue, hasForm) {
 			t.Fatalf("step %d: FindAcquired returned %v for the queue %v", step, acquired, queue)
@@ -125,7 +128,8 @@ func FuzzRestore(f *testing.F) {
 		}
 		restored := NewTable()
 		err := restored.Restore(table.TakeSnapshot().Encode(), records)
-		if err != nil || restored.GetHash() != table.GetHash() || restored.Find(&records[0]).Origin != table.Find(&records[0]).Origin {
+		if err != nil || restored.GetHash() != table.GetHash() ||
+			restored.Find(&records[0]).Origin != table.Find(&records[0]).Origin {
 			t.Fatalf("a second restoration differs from the first; its error is %v", err)
 		}
 	})

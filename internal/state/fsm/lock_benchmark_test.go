@@ -34,7 +34,8 @@ func buildLockMachine(t testing.TB, shape lockShape) *testMachine {
 func (m *testMachine) fillQueues(shape lockShape) {
 	for position := range shape.queueLength {
 		for nameIndex := range shape.nameCount {
-			m.Apply(m.buildCommand(buildAcquire(formatQueueName(nameIndex), shape.getLeaseID(nameIndex, position))), nil)
+			m.Apply(m.buildCommand(buildAcquire(formatQueueName(nameIndex), shape.getLeaseID(nameIndex, position))),
+				nil)
 		}
 	}
 }
@@ -66,29 +67,30 @@ func BenchmarkHandover(b *testing.B) {
 	for _, shape := range []lockShape{
 		{1, 100, 100}, {1, 60_000, 60_000}, {8000, 8, 100}, {8000, 1, 100}, {MaxLeaseKeyCount, 1, 1},
 	} {
-		b.Run(fmt.Sprintf("names=%d/length=%d/leases=%d", shape.nameCount, shape.queueLength, shape.leaseCount), func(b *testing.B) {
-			m := buildLockMachine(b, shape)
-			m.fillQueues(shape)
-			random := rand.New(rand.NewPCG(1, 2))
-			var names [][]byte
-			for index := range shape.nameCount {
-				names = append(names, formatLockKey(index))
-			}
-			var command []byte
-			var result Result
-			b.ReportAllocs()
-			for index := 0; b.Loop(); index++ {
-				holder := m.locks.FindFirst(names[random.IntN(len(names))])
-				command = appendLockCommand(command[:0], KindRelease, holder.Key, holder.Lease)
-				m.Apply(wire.AppendInt(command, 4, holder.Token), &result)
-				m.Apply(appendLockCommand(command[:0], KindAcquire, holder.GetName(), holder.Lease), &result)
-				if result.Err != nil {
-					b.Fatal(result.Err)
+		b.Run(fmt.Sprintf("names=%d/length=%d/leases=%d", shape.nameCount, shape.queueLength, shape.leaseCount),
+			func(b *testing.B) {
+				m := buildLockMachine(b, shape)
+				m.fillQueues(shape)
+				random := rand.New(rand.NewPCG(1, 2))
+				var names [][]byte
+				for index := range shape.nameCount {
+					names = append(names, formatLockKey(index))
 				}
-				m.reclaimPeriodically(index)
-			}
-			requireEqual(b, "the number of grants", m.GetLockCounts().GrantCount, uint64(shape.nameCount+b.N))
-		})
+				var command []byte
+				var result Result
+				b.ReportAllocs()
+				for index := 0; b.Loop(); index++ {
+					holder := m.locks.FindFirst(names[random.IntN(len(names))])
+					command = appendLockCommand(command[:0], KindRelease, holder.Key, holder.Lease)
+					m.Apply(wire.AppendInt(command, 4, holder.Token), &result)
+					m.Apply(appendLockCommand(command[:0], KindAcquire, holder.GetName(), holder.Lease), &result)
+					if result.Err != nil {
+						b.Fatal(result.Err)
+					}
+					m.reclaimPeriodically(index)
+				}
+				requireEqual(b, "the number of grants", m.GetLockCounts().GrantCount, uint64(shape.nameCount+b.N))
+			})
 	}
 }
 

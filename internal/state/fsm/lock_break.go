@@ -74,7 +74,8 @@ func (m *Machine) findHolder(name []byte, token int64) (*coord.Contender, kv.Key
 
 // isTryLock reports whether record, the key NAME, is a try-lock. first is the oldest contender of NAME, or nil.
 func isTryLock(record *kv.KeyValue, first *coord.Contender) bool {
-	return record.Lease != 0 && (first == nil || first.State == kv.ContenderWaiting || !coord.IsGuard(record, first.Key))
+	return record.Lease != 0 &&
+		(first == nil || first.State == kv.ContenderWaiting || !coord.IsGuard(record, first.Key))
 }
 
 // getEffectiveState also derives a state for a contender that apply does not grant.
@@ -144,11 +145,11 @@ func (m *Machine) markContender(contender *coord.Contender) time.Duration {
 	return origin.BreakDeadline
 }
 
-// shareContender records that a client which sees no mark may use contender, and returns its replacement.
+// shareContender records that a client which sees no mark may use contender, which it replaces in the table.
 // That client could outlast the deadline of a mark, so its lease ends instead, unless that would end other keys.
-func (m *Machine) shareContender(contender *coord.Contender) *coord.Contender {
+func (m *Machine) shareContender(contender *coord.Contender) {
 	if contender.Form == coord.FormClientKey {
-		return contender
+		return
 	}
 	origin := contender.Origin
 	origin.IsShared = true
@@ -158,8 +159,7 @@ func (m *Machine) shareContender(contender *coord.Contender) *coord.Contender {
 			m.leases.SetFlag(target, lease.FlagUnrenewable)
 		}
 	}
-	if origin == contender.Origin {
-		return contender
+	if origin != contender.Origin {
+		m.replaceOrigin(contender, origin)
 	}
-	return m.replaceOrigin(contender, origin)
 }

@@ -60,7 +60,7 @@ func (m *Machine) findDueWaiter(name []byte) *coord.Contender {
 func (m *Machine) grantTouchedNames() Cost { return m.grantWithin(grantStepCost) }
 
 func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
-	// The deletion of a waiter that has lost its permission touches its name again.
+	//nolint:intrange // The deletion of a waiter that has lost its permission appends its name again.
 	for index := 0; index < len(m.touchedNames); index++ {
 		name := m.touchedNames[index]
 		switch waiter := m.findDueWaiter(name); {
@@ -153,7 +153,8 @@ func (m *Machine) deleteBrokenContenders(logTime time.Duration) {
 	}
 }
 
-// getLockDeadline returns a lower bound of the log time at which advanceLocks or advanceLockCalls has work, or math.MaxInt64.
+// getLockDeadline returns a lower bound of the log time at which advanceLocks or advanceLockCalls has work,
+// or math.MaxInt64.
 func (m *Machine) getLockDeadline() time.Duration {
 	deadline := time.Duration(math.MaxInt64)
 	if first := m.locks.FindFirstMarked(); first != nil {

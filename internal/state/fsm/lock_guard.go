@@ -54,25 +54,32 @@ func (m *Machine) findUnguardedHolder(put *wire.PutRequest) *coord.Contender {
 }
 
 // createGuards precedes the evaluation of the permitted transaction root, of which request is a part.
-func (m *Machine) createGuards(root, request *wire.TxnRequest) {
+func (e *executor) createGuards(root, request *wire.TxnRequest) {
+	m := e.machine
 	for _, branch := range request.GetBranches() {
 		for index := range branch {
 			operation := &branch[index]
 			if operation.Kind == wire.OperationTxn {
-				m.createGuards(root, operation.Txn)
+				e.createGuards(root, operation.Txn)
 			}
 			if operation.Kind != wire.OperationPut {
 				continue
 			}
-			if holder := m.findUnguardedHolder(&operation.Put); holder != nil && comparesKey(root, operation.Put.Key) {
+			holder := m.findUnguardedHolder(&operation.Put)
+			if holder != nil && e.comparesKey(root, operation.Put.Key) && e.chargeCost(operationCost) {
 				m.createGuard(holder)
 			}
 		}
 	}
 }
 
-// comparesKey reports whether a compare at any level of request includes key.
-func comparesKey(request *wire.TxnRequest, key []byte) bool {
+// comparesKey reports whether a compare at any level of request includes key. It is false once the
+// write has exceeded its cost limit, which bounds the product of puts and compares.
+func (e *executor) comparesKey(request *wire.TxnRequest, key []byte) bool {
+	const elementsPerCost = 16
+	if !e.chargeCost(1 + Cost(len(request.Compares)+len(request.Success)+len(request.Failure))/elementsPerCost) {
+		return false
+	}
 	for index := range request.Compares {
 		if compare := &request.Compares[index]; kv.IsKeyInRange(key, compare.Key, compare.End) {
 			return true
@@ -80,7 +87,7 @@ func comparesKey(request *wire.TxnRequest, key []byte) bool {
 	}
 	for _, branch := range request.GetBranches() {
 		for index := range branch {
-			if branch[index].Kind == wire.OperationTxn && comparesKey(branch[index].Txn, key) {
+			if branch[index].Kind == wire.OperationTxn && e.comparesKey(branch[index].Txn, key) {
 				return true
 			}
 		}
@@ -113,6 +120,7 @@ func (m *Machine) hasGuard(holderKey []byte) bool {
 
 // deleteGuards is the last step of transaction, so that a put of NAME in the same transaction stays.
 func (m *Machine) deleteGuards(transaction *mvcc.Transaction) {
+	//nolint:intrange // deleteKey may append.
 	for index := 0; index < len(m.deletedHolderKeys); index++ {
 		if holderKey := m.deletedHolderKeys[index]; m.hasGuard(holderKey) {
 			m.deleteKey(transaction, coord.ParseName(holderKey))

@@ -25,7 +25,8 @@ func TestTryLockFailsAgainstGuard(t *testing.T) {
 	rangeCompare := buildTryLock("a", 2)
 	rangeCompare.Compare[0].RangeEnd = []byte("a\x00")
 	for name, request := range map[string]*pb.TxnRequest{
-		"conditional write": buildTryLock("a", 2), "nested": nested, "range": rangeCompare, "own lease": buildTryLock("a", 1),
+		"conditional write": buildTryLock("a", 2), "nested": nested, "range": rangeCompare,
+		"own lease": buildTryLock("a", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newLockMachine(t)

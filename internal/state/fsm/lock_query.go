@@ -243,8 +243,6 @@ func (r lockReader) selectContenders(page *contenderPage) iter.Seq[*coord.Conten
 			selected = append(selected, own)
 		}
 	}
-	slices.SortFunc(selected, func(left, right *coord.Contender) int {
-		return left.GetPosition().Compare(right.GetPosition())
-	})
+	slices.SortFunc(selected, coord.CompareContenders)
 	return slices.Values(selected)
 }

@@ -89,10 +89,12 @@ func (s *lockSimulation) drawRequest() (proto.Message, func(*lockReference) stri
 		}
 		return request, func(r *lockReference) string { return r.acquireLock(request) }
 	case choice < 17:
-		request := &coordinationpb.ReleaseRequest{Key: []byte(key), Lease: leaseID, Epoch: s.drawEpoch(leaseID), Token: token}
+		request := &coordinationpb.ReleaseRequest{Key: []byte(key), Lease: leaseID, Epoch: s.drawEpoch(leaseID),
+			Token: token}
 		return request, func(r *lockReference) string { return r.releaseLock(request, isCurrent) }
 	case choice < 19:
-		request := buildTransfer(&coordinationpb.Contender{Key: []byte(key), Lease: leaseID, Token: token}, s.drawLeaseID())
+		request := buildTransfer(&coordinationpb.Contender{Key: []byte(key), Lease: leaseID, Token: token},
+			s.drawLeaseID())
 		request.Epoch = s.drawEpoch(leaseID)
 		return request, func(r *lockReference) string { return r.transferLock(request, isCurrent) }
 	case choice < 22:
@@ -241,10 +243,12 @@ func (s *lockSimulation) compareStates(step string, previousRevision int64) {
 }
 
 func (s *lockSimulation) compareKeys(step string) {
-	requireEqual(s.t, "the key count after "+step, s.slow.store.Begin().Count([]byte{0}, []byte{0}), int64(len(s.reference.keys)))
+	requireEqual(s.t, "the key count after "+step, s.slow.store.Begin().Count([]byte{0}, []byte{0}),
+		int64(len(s.reference.keys)))
 	for key, expected := range s.reference.keys {
 		record := s.slow.readRecord(key)
-		requireEqual(s.t, "key "+key+" after "+step, fmt.Sprint(string(record.Value), record.Lease, record.ContenderState),
+		requireEqual(s.t, "key "+key+" after "+step,
+			fmt.Sprint(string(record.Value), record.Lease, record.ContenderState),
 			fmt.Sprint(expected.value, expected.leaseID, expected.state))
 	}
 }
@@ -258,7 +262,8 @@ func (s *lockSimulation) compareLossRevisions(step string, previousRevision int6
 		}
 		if revision != 0 && s.lossRevisions[leaseID] != 0 {
 			isLost := s.reference.lostLeaseIDs[leaseID]
-			requireEqual(s.t, fmt.Sprintf("the loss of lease %d by %s", leaseID, step), revision > previousRevision, isLost)
+			requireEqual(s.t, fmt.Sprintf("the loss of lease %d by %s", leaseID, step), revision > previousRevision,
+				isLost)
 		}
 		s.lossRevisions[leaseID] = revision
 	}
@@ -277,8 +282,10 @@ func (s *lockSimulation) runMaintenance() {
 		return
 	}
 	requireEqual(s.t, "the hash", s.slow.GetHash(), expectedHash)
-	requireEqual(s.t, "the number of holders", s.slow.GetLockCounts().HolderCount, s.restarting.GetLockCounts().HolderCount)
-	requireEqual(s.t, "the number of waiters", s.slow.GetLockCounts().WaiterCount, s.restarting.GetLockCounts().WaiterCount)
+	requireEqual(s.t, "the number of holders", s.slow.GetLockCounts().HolderCount,
+		s.restarting.GetLockCounts().HolderCount)
+	requireEqual(s.t, "the number of waiters", s.slow.GetLockCounts().WaiterCount,
+		s.restarting.GetLockCounts().WaiterCount)
 	compaction := s.slow.buildCommand(&pb.CompactionRequest{Revision: s.slow.store.GetRevision()})
 	s.slow.Apply(compaction, nil)
 	s.restarting.Apply(compaction, nil)

@@ -34,7 +34,8 @@ func TestReleaseGrantsNextWaiterAtRevisionOfItsOwn(t *testing.T) {
 	revision := m.releaseLock(buildRelease(holder)).Header.Revision
 	m.requireQueue("a", "a/2:granted a/1:waiting")
 	record := m.store.GetUncommitted(waiter.Key)
-	if record.ModRevision != revision+1 || record.ContenderState != kv.ContenderGranted || string(record.Value) != "owner" {
+	if record.ModRevision != revision+1 || record.ContenderState != kv.ContenderGranted ||
+		string(record.Value) != "owner" {
 		t.Fatalf("the successor is %+v, expected a grant at revision %d that keeps the value", record, revision+1)
 	}
 }
@@ -154,7 +155,8 @@ func TestOlderEpochIsRejected(t *testing.T) {
 func TestLateReleaseFreesNoLaterGrant(t *testing.T) {
 	m := newLockMachine(t)
 	release := buildRelease(m.acquireLock("a", 1))
-	requireEqual(t, "the state", m.releaseLock(release).PreviousState, coordinationpb.ContenderState_CONTENDER_STATE_GRANTED)
+	requireEqual(t, "the state", m.releaseLock(release).PreviousState,
+		coordinationpb.ContenderState_CONTENDER_STATE_GRANTED)
 	m.acquireLock("a", 1)
 	requireEqual(t, "the state of the repetition", m.releaseLock(release).PreviousState, 0)
 	m.requireQueue("a", "a/1:granted")
@@ -204,7 +206,8 @@ func TestRenewalReportsEveryLossExceptOwnReleaseAndTransfer(t *testing.T) {
 			requireEqual(t, "the loss revision without a loss", m.renewLease(1).LossRevision, holder.Token-1)
 			m.applyRequest(buildLoss(holder))
 			requireEqual(t, "the loss revision", m.renewLease(1).LossRevision, m.store.GetRevision())
-			requireEqual(t, "the restored loss revision", m.restoreCopy().renewLease(1).LossRevision, m.store.GetRevision())
+			requireEqual(t, "the restored loss revision", m.restoreCopy().renewLease(1).LossRevision,
+				m.store.GetRevision())
 			requireEqual(t, "the loss revision of another lease", m.renewLease(5).LossRevision, other.Token-1)
 		})
 	}
@@ -326,7 +329,8 @@ func TestLockCommandsNeedPermissions(t *testing.T) {
 	for _, request := range []proto.Message{
 		buildAcquire("z", 3), buildAcquire("p", 3), buildAcquire("ab", 1), buildRelease(foreign), buildBreak(foreign),
 		buildRelease(onForeignLease), buildProclaim(foreign, ""), buildTransfer(foreign, 3), buildTransfer(own, 1),
-		&coordinationpb.RaiseEpochRequest{Lease: 1, Epoch: 9}, &coordinationpb.BreakRequest{Name: []byte("p"), Token: 1},
+		&coordinationpb.RaiseEpochRequest{Lease: 1, Epoch: 9},
+		&coordinationpb.BreakRequest{Name: []byte("p"), Token: 1},
 	} {
 		m.requireRefusal(request, rpctypes.ErrGRPCPermissionDenied)
 	}
@@ -410,7 +414,8 @@ func TestListingHasEachContenderOnOnePage(t *testing.T) {
 		"":                                              {Lease: 5},
 	} {
 		for request.Limit = range 3 {
-			requireEqual(t, fmt.Sprint("the listing of ", request), formatContenders(m.listContenders(request)), expected)
+			requireEqual(t, fmt.Sprint("the listing of ", request), formatContenders(m.listContenders(request)),
+				expected)
 		}
 	}
 	_, err := m.readContenderPage(&coordinationpb.ListContendersRequest{Name: name, PageToken: []byte{0, 1, 'b'}})
@@ -425,7 +430,8 @@ func TestPageEndsAtItsByteLimit(t *testing.T) {
 		m.applyRequest(request)
 	}
 	for omitsValues, expected := range map[bool]int{false: 2, true: 3} {
-		page, _ := m.readContenderPage(&coordinationpb.ListContendersRequest{Name: []byte("a"), OmitValues: omitsValues})
+		page,
+			_ := m.readContenderPage(&coordinationpb.ListContendersRequest{Name: []byte("a"), OmitValues: omitsValues})
 		requireEqual(t, "the length of the page", len(page.Contenders), expected)
 	}
 }

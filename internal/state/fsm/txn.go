@@ -33,7 +33,7 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	if e.transaction != nil && e.machine.locks.HasAcquired() {
-		e.machine.createGuards(request, request)
+		e.createGuards(request, request)
 	}
 	if e.transaction != nil && isPutOrRead(request) {
 		e.adoptContender(&request.Compares[0], &request.Success[0].Put)
