@@ -21,7 +21,7 @@ Contenders are deleted, other leased keys get new revisions, leases become unren
 - A key that is data although it has the lease of its name is created without the lease first. Otherwise it would come back as a contender.
 - **The delay** cannot come from the leases in the backup alone, because the holders that matter started later. The cluster so keeps the longest TTL of a lease that was ever renewed or held a contender.
   That costs a renewal one comparison with a field of the machine. Counting every lease would give each Kubernetes cluster the maximum, for its events with a TTL of an hour; only data from before version 5 pays that.
-- **Unrenewable** is a flag in the lease's cache line, so a renewal reads no further memory. It cost the sixth inline key. In an image it takes the highest byte of the TTL, which leaves earlier versions' bytes and hashes unchanged.
+- **Unrenewable** is a flag in the lease's cache line, so a renewal reads no further memory. It cost the sixth inline key. `BenchmarkApply/renewals` took 148-262 ns before both changes and 156-303 ns after, in five alternating runs on a busy machine, which resolves no difference. In an image it takes the highest byte of the TTL, which leaves earlier versions' bytes and hashes unchanged.
 - **The refusal** is `Unavailable` with a detail. etcd's Go client repeats a write only after one exact text, which would hide the cause, and only for a few seconds. So the text explains, and the packages sleep for the stated time plus jitter.
 
 A complete `import` fails if its source changes, so it loses no history and keeps its locks. `--point-in-time` does lose history, and is a restore.
@@ -51,3 +51,4 @@ The claim travels in the request of the existing probe. Release 0.4 ignores that
 
 Tests that replaced a cluster by an empty one and expected clients to follow now restore an empty descendant, and assert the same.
 Tests that expected leased keys to keep their revisions in a restore expect new ones, or read at the first revision. The export's test passes `--keep-locks`.
+`TestProxyServesAfterTrustOfDiskThatLacksItsWrite` required a proxy to carry on after it had seen a lost revision, which is now refused. It loses a lease grant instead, and so still covers the [gap in the session](proxy-session-rollback.md).

@@ -69,7 +69,7 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	switch lock, err = acquire(locks, waitCtx, name); {
 	case err == nil:
 		return run(lock)
-	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(context.DeadlineExceeded, err):
+	case errors.Is(err, context.DeadlineExceeded) && err.Error() != context.DeadlineExceeded.Error():
 		// More than the bare timeout means that a request was refused or unanswered.
 		return reportFailure(command, exitLockTimeout, "%q was not acquired within %v: %v", name, o.waitTimeout, err)
 	case errors.Is(err, context.DeadlineExceeded):

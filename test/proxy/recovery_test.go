@@ -22,7 +22,8 @@ func TestProxyServesAfterTrustOfDiskThatLacksItsWrite(t *testing.T) {
 	replica.Stop()
 	disk := replica.CopyDisk()
 	c.StartAll()
-	testutil.RequireResult(client.Put(ctx, "key", "lost"))(t)
+	// A lost revision would make the proxy leave the cluster. A grant has none, but takes a number of the session.
+	testutil.RequireResult(client.Grant(ctx, 600))(t)
 	replica.Kill()
 	replica.RemoveWitness()
 	replica.RestoreDisk(disk)
