@@ -1,7 +1,7 @@
 """A client keeps its other locks when it loses the permission for some."""
 
 import pytest
-from conftest import LONG_TTL, TIMEOUT, Deployment
+from conftest import LONG_TTL, TIMEOUT, Deployment, start_acquisition
 
 import quorate
 
@@ -51,3 +51,13 @@ def test_denied_watches_do_not_delay_others(deployment: Deployment) -> None:
         deployment.run_etcdctl("role grant-permission worker --prefix write denied/")
         client.delete_key(lock.key)
         assert lock.wait_until_ended(TIMEOUT / 2)
+
+
+def test_waiter_from_before_auth_gets_lock(deployment: Deployment) -> None:
+    deployment.start_tls_replica()
+    deployment.run_program("quorate tls --output-dir . --client host")
+    with deployment.open_tls_client("root") as root, deployment.open_tls_client("host", "worker", "password") as client:
+        with root.acquire_lock("jobs/a") as holder:
+            waiter = start_acquisition(client, "jobs/a", 2)
+            deployment.enable_auth()
+        assert waiter.result().token > holder.token

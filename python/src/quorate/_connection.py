@@ -58,6 +58,10 @@ class Connection:
         bound._bound_cluster = cluster
         return bound
 
+    def is_login_skipped(self) -> bool:
+        """Return whether requests lack the configured user, because auth was disabled at the last login."""
+        return self.selector.current.cluster.token == ""
+
     async def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return await self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 

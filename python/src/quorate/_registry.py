@@ -18,7 +18,7 @@ from ._lock_lease import LockLease
 from ._outcome import get_failure
 from ._ownership import Ownership
 from ._renewer import Renewer
-from .errors import ClosedError, ClusterChangedError, LeaseEndedError, LeaseUnconfirmedError, QuorateError
+from .errors import ClosedError, ClusterChangedError, LeaseEndedError, LeaseUnconfirmedError, LockLostError, QuorateError
 
 # How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
 _MAX_WITHDRAWAL_WAIT = 1.0
@@ -95,6 +95,7 @@ class Registry:
             request = coordination.AcquireRequest(
                 name=name, value=value, only_if_free=only_if_free, checks_loss_revision=True
             )
+            is_login_skipped = self._connection.is_login_skipped()
             contender = self._start_contender(lease, request, services)
             try:
                 await contender.wait_for_grant(context)
@@ -103,6 +104,11 @@ class Registry:
                 # The caller has started no work, so the lock is released at once.
                 contender.request_release(ClosedError("the lock was not acquired"))
                 await contender.wait_for_release(read_clock(), _MAX_WITHDRAWAL_WAIT)
+                if is_login_skipped and isinstance(error, LockLostError):
+                    # Once auth is enabled, the cluster deletes a waiter without a user. A read makes the client log in.
+                    await self._connection.list_contenders(context, name, limit=1)
+                    if not self._connection.is_login_skipped():
+                        continue
                 if not _should_queue_again(contender, error):
                     raise
 
