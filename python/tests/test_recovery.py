@@ -3,6 +3,7 @@
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import grpc
 import pytest
@@ -12,19 +13,31 @@ import quorate
 from quorate import _etcd_pb2 as pb
 
 
-def test_broken_lock_among_many_ends_promptly_after_compaction(deployment: Deployment) -> None:
-    lock_count, max_delay = 1000, 1.0
+@pytest.mark.parametrize("is_deleted_after_recovery", [True, False])
+def test_broken_lock_among_many_ends_without_round_trip_per_lock(
+    deployment: Deployment, monkeypatch: pytest.MonkeyPatch, is_deleted_after_recovery: bool
+) -> None:
+    """After a compaction and a reconnection, one listing and one further stream serve all locks."""
+    lock_count = 1000
     replica = deployment.start_replica()
-    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
-        locks = [client.acquire_lock(f"jobs/{index}") for index in range(lock_count)]
-        for _ in range(3):
-            revision = client.put_key("other", "")
-        deployment.run_program(f"etcdctl --endpoints {deployment.address} compact {revision}")
-        deployment.restart_replica(replica)
-        deployment.run_plain_etcdctl(f"del {locks[-1].key}")
-        start_time = time.monotonic()
-        assert locks[-1].wait_until_ended(TIMEOUT)
-        assert time.monotonic() - start_time < max_delay
+    client = deployment.open_client()
+    locks = [client.acquire_lock(f"jobs/{index}") for index in range(lock_count)]
+    watcher = locks[0]._contender._key_watcher
+    wait_until(lambda: watcher._stream and len(watcher._stream.watches) == lock_count)
+    compact_revision = max(client.put_key("other", "") for _ in range(3))
+    deployment.run_plain_etcdctl(f"compact {compact_revision}")
+    handle_cancellation = mock.Mock(wraps=watcher._handle_cancellation)
+    list_contenders = mock.Mock(wraps=watcher._connection.list_contenders)
+    monkeypatch.setattr(watcher, "_handle_cancellation", handle_cancellation)
+    monkeypatch.setattr(watcher._connection, "list_contenders", list_contenders)
+    deployment.restart_replica(replica)
+    if is_deleted_after_recovery:
+        wait_until(lambda: locks[-1]._contender.verified_revision >= compact_revision)
+    deployment.run_plain_etcdctl(f"del {locks[-1].key}")
+    assert locks[-1].wait_until_ended(TIMEOUT)
+    wait_until(lambda: watcher._stream and len(watcher._stream.watches) == lock_count - 1)
+    assert (handle_cancellation.call_count, list_contenders.call_count) == (1, 1)
+    assert all(lock.is_valid() for lock in locks[:-1])
 
 
 def test_waiter_keeps_position_after_compaction(deployment: Deployment) -> None:

@@ -11,6 +11,11 @@ import quorate
 TTL = 5
 
 
+def disable_failover(client: quorate.Client) -> None:
+    """Keep the client's other requests on their connection, so that its failover cannot rescue the renewals."""
+    client._connection.selector._search_requested.set = lambda: None  # type: ignore[method-assign]
+
+
 def test_renewals_do_not_wait_behind_large_reads(deployment: Deployment) -> None:
     deployment.start_replica()
     deployment.open_client().put_key("large", bytes(1400 << 10))
@@ -23,6 +28,7 @@ def test_renewals_do_not_wait_behind_large_reads(deployment: Deployment) -> None
                 client.get_key("large")
 
         lock = client.acquire_lock("job")
+        disable_failover(client)
         readers = [threading.Thread(target=read_value) for _ in range(8)]
         for reader in readers:
             reader.start()
@@ -41,8 +47,7 @@ def test_renewals_leave_frozen_proxy(deployment: Deployment) -> None:
         quorate.Client(address, request_timeout=TIMEOUT).close()
     with quorate.Client(addresses, ttl=TTL, request_timeout=TIMEOUT) as client:
         lock = client.acquire_lock("job")
-        # The client's requests stay on the frozen proxy, so only the renewals' own failover helps.
-        client._connection.selector._search_requested.set = lambda: None  # type: ignore[method-assign]
+        disable_failover(client)
         frozen = proxies[client._connection.selector.current.address]
         frozen.send_signal(signal.SIGSTOP)
         assert not lock.wait_until_ended(TTL)

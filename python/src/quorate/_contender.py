@@ -184,8 +184,10 @@ class Contender(Ownership):
 
     async def _restart_watch(self, delay: float) -> None:
         if await self.context.sleep_unless_ended(delay):
+            previous_revision = self.verified_revision
             await self.context.wait_for_flag(self._lease.request_listing())
-            self._watch_key(0)
+            # After a rejected listing, the new watch would end as the previous one has.
+            self._watch_key(0 if self.verified_revision > previous_revision else _REJECTION_DELAY)
 
     async def _delete_key(self) -> None:
         """Release the contender, or else let its lease end when no other lock needs it."""

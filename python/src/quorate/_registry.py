@@ -18,7 +18,14 @@ from ._lock_lease import LockLease
 from ._outcome import get_failure
 from ._ownership import Ownership
 from ._renewer import Renewer
-from .errors import ClosedError, ClusterChangedError, LeaseEndedError, LeaseUnconfirmedError, LockLostError, QuorateError
+from .errors import (
+    ClosedError,
+    ClusterChangedError,
+    LeaseEndedError,
+    LeaseUnconfirmedError,
+    LockLostError,
+    QuorateError,
+)
 
 # How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
 _MAX_WITHDRAWAL_WAIT = 1.0
