@@ -18,3 +18,5 @@ A second tester found that. After [the first](watch-creation-order.md), the crea
 **Tests.** `test_held_locks_share_threads_and_end_separately`, `test_rejected_renewal_ends_only_its_session`, `test_close_releases_locks_that_are_being_acquired`, `test_close_waits_once_for_all_locks`, `test_huge_timeouts_mean_no_limit`.
 
 **After a compaction,** each watch was restored by a call of its own, about 4 ms per lock. The keys are now read 128 at a time, and the stream restarts (`test_broken_lock_among_many_ends_promptly_after_compaction`).
+
+Release 0.5 [replaced](python-coordination.md) the renewal stream, these reads and that test.

@@ -14,5 +14,7 @@
 
 ## What remains
 
+Nothing since 0.5, which [starts all threads at once](python-event-loop.md) and replaces both tests. This was the state of 0.4.
+
 The threads for renewals, failover, callbacks and grpcio's channel are not started again, and no fix was tried for them. With three free threads, the holder ran for 4.9 s beside the next, until its lease was unconfirmed.
 With fewer, later calls hung beyond their timeouts. `test_known_issue_renewals_stop_after_thread_shortage` shows the renewals.

@@ -142,7 +142,7 @@ class Deployment(contextlib.ExitStack):
         self.run_etcdctl("role grant-permission worker --prefix readwrite jobs/")
         self.run_etcdctl("auth enable")
 
-    def open_tls_client(self, user: str, username: str = "", password: str = "") -> quorate.Client:
+    def open_tls_client(self, user: str, username: str = "", password: str = "", ttl: int = LONG_TTL) -> quorate.Client:
         ca_file, cert_file, key_file = (
             self.directory / name for name in ("ca.crt", f"{user}-client.crt", f"{user}-client.key")
         )
@@ -153,7 +153,7 @@ class Deployment(contextlib.ExitStack):
             key_file=key_file,
             username=username,
             password=password,
-            ttl=LONG_TTL,
+            ttl=ttl,
             request_timeout=TIMEOUT,
         )
 

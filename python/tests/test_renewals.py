@@ -2,11 +2,14 @@
 
 import contextlib
 import signal
+import subprocess
 import threading
 
-from conftest import TIMEOUT, Deployment, find_free_address
+import pytest
+from conftest import TIMEOUT, Deployment, find_free_address, start_acquisition, wait_until
 
 import quorate
+from quorate._renewer import _RenewalLink
 
 TTL = 5
 
@@ -36,19 +39,60 @@ def test_renewals_do_not_wait_behind_large_reads(deployment: Deployment) -> None
         assert all(reader.is_alive() for reader in readers)
 
 
-def test_renewals_leave_frozen_proxy(deployment: Deployment) -> None:
+def start_proxies(deployment: Deployment) -> dict[str, subprocess.Popen[bytes]]:
+    """Start a replica and two proxies, and return the proxies by address."""
     deployment.start_replica()
-    addresses = [find_free_address() for _ in range(2)]
-    proxies = {
-        address: deployment.start_program(f"quorate proxy --listen {address} --endpoints {deployment.address}")
-        for address in addresses
-    }
-    for address in addresses:
+    proxies = {}
+    for address in (find_free_address(), find_free_address()):
+        proxies[address] = deployment.start_program(
+            f"quorate proxy --listen {address} --endpoints {deployment.address}"
+        )
         quorate.Client(address, request_timeout=TIMEOUT).close()
-    with quorate.Client(addresses, ttl=TTL, request_timeout=TIMEOUT) as client:
+    return proxies
+
+
+def test_renewals_leave_frozen_proxy(deployment: Deployment) -> None:
+    proxies = start_proxies(deployment)
+    with quorate.Client(list(proxies), ttl=TTL, request_timeout=TIMEOUT) as client:
         lock = client.acquire_lock("job")
         disable_failover(client)
         frozen = proxies[client._connection.selector.current.address]
         frozen.send_signal(signal.SIGSTOP)
         assert not lock.wait_until_ended(TTL)
         frozen.send_signal(signal.SIGCONT)
+
+
+def test_waiter_leaves_frozen_proxy_while_renewals_succeed(
+    deployment: Deployment, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Without gRPC's pings, only a probe detects the frozen proxy.
+    monkeypatch.setattr("quorate._link._CHANNEL_OPTIONS", [("grpc.use_local_subchannel_pool", 1)])
+    proxies = start_proxies(deployment)
+    holder = deployment.open_client().acquire_lock("job")
+    with quorate.Client(list(proxies), ttl=TTL, request_timeout=TIMEOUT) as client:
+        waiter = start_acquisition(client, "job", 2)
+        (services,) = client._registry._services.values()
+        selector = client._connection.selector
+        wait_until(lambda: services.renewer._preferred)
+        link = selector.current
+        (other_address,) = proxies.keys() - {link.address}
+        client._runtime.call_soon(
+            lambda: services.renewer._prefer_link(_RenewalLink(selector.open_link(other_address, link.cluster)))
+        )
+        proxies[link.address].send_signal(signal.SIGSTOP)
+        holder.close()
+        assert waiter.result().token == holder.token + 1
+        proxies[link.address].send_signal(signal.SIGCONT)
+
+
+def test_renewal_replaces_revoked_token(deployment: Deployment) -> None:
+    deployment.start_tls_replica()
+    deployment.enable_auth()
+    with deployment.open_tls_client("root", "worker", "password", ttl=TTL) as client:
+        session = client.open_session()
+        cluster = client._connection.selector.current.cluster
+        first_token = cluster.token
+        flags = f"--endpoints {deployment.address} --cacert ca.crt --cert root-client.crt --key root-client.key"
+        deployment.run_program(f"quorate revoke tokens {flags} --timeout {TIMEOUT}s")
+        assert not session.wait_until_ended(TTL)
+        assert cluster.token not in (None, first_token)
