@@ -29,10 +29,27 @@ thousands of waiters left keys behind. A call also had several goroutines and tw
 
 ## Results
 
-Measured below.
+`quorate-bench run-local --repeats 3 --replicas 1 --topology direct -- queued-locks --lock-client service ...`, with TLS and auth, alternating with release 0.4.
+The replica and the generator shared three cores of a busy machine, so the rates are low. A grant is one `Lock` and one `Unlock`. Each cell is the range of three runs.
+
+| Workload | Release | Grants/s | Replica's CPU per grant (µs) | Events per grant | Memory per contender (KB) |
+|---|---|---|---|---|---|
+| `--locks 1000 --waiters 7 --hold 100ms` | 0.4 | 4,300-4,850 | 423-480 | 2 | 32 |
+| | 0.5 | 8,240-8,650 | 106-122 | 1 | 3.2 |
+| `--waiters 100` | 0.4 | 1,170-1,450 | 703-721 | 2 | |
+| | 0.5 | 1,720-2,050 | 278-380 | 1 | |
+| `--waiters 10000 --clients 1000` | 0.4 | 860-1,160 | 1,049-1,159 | 2 | 29 |
+| | 0.5 | 1,640-1,730 | 329-411 | 1 | 3.5 |
+
+The target of 60 µs is missed by half. The profile of the first workload is flat: system calls are 21% or more, apply 18%, the watch hub 11%, allocation 9%, and generated protobuf codecs 10%.
+A single lock cannot batch, so its figures are mostly those of two commits per grant, the release and the next `Join`. The gain of the early confirming read was not measured by itself.
+
+The first workload ends by canceling all 7,000 waiters at once, and 3 of 7 such runs left 4 to 41 keys. An instrumented run left 31, and exactly 31 calls had been answered with a success that
+crossed their cancellation. Release 0.4 has the same race, but showed it in none of 4 runs.
 
 ## What remains
 
+- A success that crosses its cancellation leaves a granted key. A reset after the response does not prove that the client has not read it, so deleting the key could give two holders.
 - A killed process that never returns leaves its keys until their leases end. Nothing can tell it from a paused one.
 - A key that is granted between a process's death and its restart stays, because its caller might have been told.
 - A call of cluster version 4 or of a 0.4 proxy that shares a key with a recorded call can still delete it while both wait. The recorded call then fails.
