@@ -41,21 +41,23 @@ func (c *Client) enforceDeadlines() {
 	for delay := time.Duration(0); sleepUnlessDone(c.connection.ctx, max(delay, minRetryDelay)); {
 		delay = c.scaleTTL(pollFraction)
 		c.mutex.Lock()
+		now := readClock()
 		for s := range c.sessions {
-			delay = min(delay, s.checkDeadlinesLocked())
+			delay = min(delay, s.checkDeadlinesLocked(now))
 		}
 		c.mutex.Unlock()
 	}
 }
 
-// checkDeadlinesLocked checks the session and its locks, and returns the time until the next of them can end.
-func (s *Session) checkDeadlinesLocked() (delay time.Duration) {
-	delay = s.getTimeUntil(stopFraction)
+// checkDeadlinesLocked checks the session and its locks at the readClock time now, which costs a system call.
+// It returns the time until the next of them can end.
+func (s *Session) checkDeadlinesLocked(now time.Duration) (delay time.Duration) {
+	renewalSendTime := s.renewalSendTime.Load()
+	delay = time.Duration(renewalSendTime) + s.scaleTTL(stopFraction) - now
 	if delay <= 0 {
 		s.endSessionLocked(ErrLeaseUnconfirmed)
 		delay = s.ttl
 	}
-	renewalSendTime := s.renewalSendTime.Load()
 	for l := range s.locks {
 		// The session's deadline covers the locks that its last renewal has extended.
 		if l.state != lockHeld || l.confirmedTime.Load() >= renewalSendTime {

@@ -215,7 +215,7 @@ func (s *Session) sendRenewal() (isRenewed bool) {
 	answer := s.client.renewer.renewLease(s, s.scaleTTL(retryFraction))
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
-	s.checkDeadlinesLocked()
+	s.checkDeadlinesLocked(readClock())
 	switch {
 	case answer.err != nil:
 		// A lease with a key that the user may no longer write would also reject the commands of new locks.
