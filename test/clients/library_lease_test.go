@@ -249,6 +249,12 @@ func TestWaiterLeavesFrozenServerWhileRenewalsSucceed(t *testing.T) {
 	waitForRenewal(t, neighbor)
 	first.Pause()
 	testutil.RequireNoError(t, holder.Unlock())
+	releaseTime := time.Now()
+	lock := waitForLock()
+	// gRPC's pings alone would end the main connection only after the default TTL.
+	if delay := time.Since(releaseTime); delay > client.DefaultTTL {
+		t.Errorf("Lock returned %v after its grant, expected less than the TTL", delay)
+	}
 	waitForRenewal(t, neighbor)
-	testutil.RequireResult(waitForLock().Commit(f.ctx))(t)
+	testutil.RequireResult(lock.Commit(f.ctx))(t)
 }
