@@ -34,8 +34,8 @@ func buildLockMachine(t testing.TB, shape lockShape) *testMachine {
 func (m *testMachine) fillQueues(shape lockShape) {
 	for position := range shape.queueLength {
 		for nameIndex := range shape.nameCount {
-			m.Apply(m.buildCommand(buildAcquire(formatQueueName(nameIndex), shape.getLeaseID(nameIndex, position))),
-				nil)
+			request := buildAcquire(formatQueueName(nameIndex), shape.getLeaseID(nameIndex, position))
+			m.Apply(m.buildCommand(request), nil)
 		}
 	}
 }
@@ -67,34 +67,34 @@ func BenchmarkHandover(b *testing.B) {
 	for _, shape := range []lockShape{
 		{1, 100, 100}, {1, 60_000, 60_000}, {8000, 8, 100}, {8000, 1, 100}, {MaxLeaseKeyCount, 1, 1},
 	} {
-		b.Run(fmt.Sprintf("names=%d/length=%d/leases=%d", shape.nameCount, shape.queueLength, shape.leaseCount),
-			func(b *testing.B) {
-				m := buildLockMachine(b, shape)
-				m.fillQueues(shape)
-				random := rand.New(rand.NewPCG(1, 2))
-				var names [][]byte
-				for index := range shape.nameCount {
-					names = append(names, formatLockKey(index))
+		name := fmt.Sprintf("names=%d/length=%d/leases=%d", shape.nameCount, shape.queueLength, shape.leaseCount)
+		b.Run(name, func(b *testing.B) {
+			m := buildLockMachine(b, shape)
+			m.fillQueues(shape)
+			random := rand.New(rand.NewPCG(1, 2))
+			var names [][]byte
+			for index := range shape.nameCount {
+				names = append(names, formatLockKey(index))
+			}
+			var command []byte
+			var result Result
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				holder := m.locks.FindFirst(names[random.IntN(len(names))])
+				command = appendLockCommand(command[:0], KindRelease, holder.Key, holder.Lease)
+				m.Apply(wire.AppendInt(command, 4, holder.Token), &result)
+				m.Apply(appendLockCommand(command[:0], KindAcquire, holder.GetName(), holder.Lease), &result)
+				if result.Err != nil {
+					b.Fatal(result.Err)
 				}
-				var command []byte
-				var result Result
-				b.ReportAllocs()
-				for index := 0; b.Loop(); index++ {
-					holder := m.locks.FindFirst(names[random.IntN(len(names))])
-					command = appendLockCommand(command[:0], KindRelease, holder.Key, holder.Lease)
-					m.Apply(wire.AppendInt(command, 4, holder.Token), &result)
-					m.Apply(appendLockCommand(command[:0], KindAcquire, holder.GetName(), holder.Lease), &result)
-					if result.Err != nil {
-						b.Fatal(result.Err)
-					}
-					m.reclaimPeriodically(index)
-				}
-				requireEqual(b, "the number of grants", m.GetLockCounts().GrantCount, uint64(shape.nameCount+b.N))
-			})
+				m.reclaimPeriodically(index)
+			}
+			requireEqual(b, "the number of grants", m.GetLockCounts().GrantCount, uint64(shape.nameCount+b.N))
+		})
 	}
 }
 
-// appendLockCommand appends the fields that Acquire and Release have in common, without the allocations of package proto.
+// appendLockCommand appends the fields that Acquire and Release have in common, without an allocation.
 func appendLockCommand(buffer []byte, kind Kind, nameOrKey []byte, leaseID int64) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(kind), 0), 1, nameOrKey)
 	return wire.AppendInt(wire.AppendInt(buffer, 2, leaseID), 3, 1)

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -125,4 +126,21 @@ func TestOnlyOldestContenderOfVersion4CreatesItsGuard(t *testing.T) {
 	m.requireQueue("a", "a/1:granted a/2:waiting a/3:waiting")
 	m.applyRequest(buildDelete("a/1", "a/3"))
 	m.requireQueue("a", "a:granted a/3:waiting")
+}
+
+func TestSearchForGuardsIsWithinCostLimit(t *testing.T) {
+	const groupCount = 60
+	m := newLockMachine(t)
+	// No branch with a put runs, so only the search for a compare of each put's key is costly.
+	var groups []proto.Message
+	for group := range groupCount {
+		var leaves []proto.Message
+		for leaf := range groupCount {
+			name := fmt.Sprint("a", group, "-", leaf)
+			m.acquireLock(name, 1)
+			leaves = append(leaves, &pb.TxnRequest{Failure: buildTxn(buildPut(name, 2)).Success})
+		}
+		groups = append(groups, buildTxn(leaves...))
+	}
+	m.requireRefusal(buildTxn(groups...), ErrWriteTooCostly)
 }

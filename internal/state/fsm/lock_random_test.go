@@ -77,10 +77,15 @@ func (s *lockSimulation) drawContender() (key string, leaseID, token int64) {
 // drawRequest returns a request, and the function that applies it to the reference.
 func (s *lockSimulation) drawRequest() (proto.Message, func(*lockReference) string) {
 	key, leaseID, token := s.drawContender()
+	contender := &coordinationpb.Contender{Key: []byte(key), Lease: leaseID, Token: token}
 	isCurrent := token != 1
 	switch choice := s.IntN(40); {
 	case choice < 12:
 		request := buildAcquire(s.drawName(), s.drawLeaseID())
+		if s.reference == nil && s.restarting.findFirstContender(request.Name) == nil {
+			// The end of one lease then frees several locks.
+			request.Lease = 1
+		}
 		request.Epoch = s.drawEpoch(request.Lease)
 		request.OnlyIfFree = s.IntN(8) == 0
 		request.ChecksLossRevision = s.IntN(8) != 0
@@ -89,12 +94,11 @@ func (s *lockSimulation) drawRequest() (proto.Message, func(*lockReference) stri
 		}
 		return request, func(r *lockReference) string { return r.acquireLock(request) }
 	case choice < 17:
-		request := &coordinationpb.ReleaseRequest{Key: []byte(key), Lease: leaseID, Epoch: s.drawEpoch(leaseID),
-			Token: token}
+		request := buildRelease(contender)
+		request.Epoch = s.drawEpoch(leaseID)
 		return request, func(r *lockReference) string { return r.releaseLock(request, isCurrent) }
 	case choice < 19:
-		request := buildTransfer(&coordinationpb.Contender{Key: []byte(key), Lease: leaseID, Token: token},
-			s.drawLeaseID())
+		request := buildTransfer(contender, s.drawLeaseID())
 		request.Epoch = s.drawEpoch(leaseID)
 		return request, func(r *lockReference) string { return r.transferLock(request, isCurrent) }
 	case choice < 22:
@@ -253,7 +257,7 @@ func (s *lockSimulation) compareKeys(step string) {
 	}
 }
 
-// compareLossRevisions checks that the loss revision of a lease changes exactly if the reference took a contender from it.
+// compareLossRevisions checks that a lease's loss revision changes exactly if the reference took a contender from it.
 func (s *lockSimulation) compareLossRevisions(step string, previousRevision int64) {
 	for leaseID := int64(1); leaseID <= randomLeaseCount; leaseID++ {
 		var revision int64
@@ -325,9 +329,10 @@ func TestLocksAgreeWithReferenceAndAmongReplicas(t *testing.T) {
 				expectedEvents = append(expectedEvents, "backlog")
 			}
 			eventCounts := simulateLocks(t, seed, usesReference)
+			t.Log(eventCounts)
 			for _, event := range expectedEvents {
 				if eventCounts[event] == 0 {
-					t.Errorf("the log has no %s, expected some: %v", event, eventCounts)
+					t.Errorf("the log has no %s, expected some", event)
 				}
 			}
 		})

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -434,4 +435,35 @@ func TestPageEndsAtItsByteLimit(t *testing.T) {
 			_ := m.readContenderPage(&coordinationpb.ListContendersRequest{Name: []byte("a"), OmitValues: omitsValues})
 		requireEqual(t, "the length of the page", len(page.Contenders), expected)
 	}
+}
+
+// Run this with the race detector.
+func TestListingAndSnapshotRunBesideApply(t *testing.T) {
+	m := newLockMachine(t)
+	m.acquireLock("z", 1)
+	var group sync.WaitGroup
+	for range 10 {
+		m.putKeys("a/data/", 2*maxChargedDeleteCount, 0)
+		holder := m.acquireLock("a", 1)
+		m.acquireLock("a", 2)
+		capture := m.Capture()
+		group.Go(func() {
+			if err := New().Restore(capture.BuildImage()); err != nil {
+				t.Error(err)
+			}
+		})
+		group.Go(func() {
+			for range 100 {
+				page, err := m.readContenderPage(&coordinationpb.ListContendersRequest{Lease: 1, Limit: 1})
+				if actual := formatContenders(page.Contenders); err != nil || actual != "z/1:granted" {
+					t.Errorf("the first page is %q with error %v, expected the holder of z", actual, err)
+				}
+			}
+		})
+		m.breakLock(buildBreak(holder))
+		m.applyRequest(buildDelete("a", "b"))
+		m.setLogTime(m.GetLogTime() + time.Millisecond)
+		m.ReclaimMemory()
+	}
+	group.Wait()
 }
