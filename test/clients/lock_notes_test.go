@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -34,4 +36,12 @@ func TestLocksCommandExplainsUnusualHolders(t *testing.T) {
 		`\nboth +queue [^\n]*\[held in both forms\]\nboth +key [^\n]*\[held in both forms\]`+
 		`\nmarked +queue [^\n]*\[broken\]`+
 		`\npermanent +queue +\d+ +- +0 +- +note \[no lease[^\n]*`)
+	response := testutil.RequireResult(c.NewHTTPClient().Get(c.Replicas[0].GetURL("/ui/locks")))(t)
+	defer response.Body.Close()
+	page := string(testutil.RequireResult(io.ReadAll(response.Body))(t))
+	for _, note := range []string{`["held in both forms"]`, `["broken"]`, `["no lease`} {
+		if !strings.Contains(page, note) {
+			t.Errorf("/ui/locks returned %s, expected the note %s", page, note)
+		}
+	}
 }
