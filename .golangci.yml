@@ -66,6 +66,8 @@ linters:
           files:
             - "**/internal/raft/**"
             - "**/internal/state/fsm/**"
+            - "**/internal/state/command/**"
+            - "**/internal/state/coord/**"
             - "**/internal/state/mvcc/**"
             - "**/internal/state/lease/**"
             - "**/internal/state/auth/**"

@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// command is one item of a proposal's payload, encoded as uvarint(length<<1 | isHashReport) | data.
-type command struct {
+// payloadItem is one command of a proposal's payload, encoded as uvarint(length<<1 | isHashReport) | data.
+type payloadItem struct {
 	data []byte
 	// isHashReport marks a command for the replica itself rather than the state machine.
 	isHashReport bool
@@ -29,11 +29,11 @@ func appendCommand(payload []byte, isHashReport bool, parts ...[]byte) []byte {
 }
 
 // cutCommand returns the first command of payload and the remainder.
-func cutCommand(payload []byte) (command, []byte) {
+func cutCommand(payload []byte) (payloadItem, []byte) {
 	header, headerLength := binary.Uvarint(payload)
 	if headerLength <= 0 || header>>1 > uint64(len(payload)-headerLength) {
 		panic(fmt.Sprintf("command header %d does not fit a payload of %d bytes", header, len(payload)))
 	}
 	end := headerLength + int(header>>1)
-	return command{data: payload[headerLength:end:end], isHashReport: header&1 != 0}, payload[end:]
+	return payloadItem{data: payload[headerLength:end:end], isHashReport: header&1 != 0}, payload[end:]
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"quorate/internal/raft"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 )
 
 // A proposal's payload may be compressedMarker followed by an S2 block of its commands.
@@ -18,7 +18,7 @@ const (
 	// compressedMarker starts no command: it would be an empty hash report.
 	compressedMarker = 1
 	// packedMarker would be a hash report of one byte. It precedes the number of commands
-	// (2 bytes) and their form of fsm.Packer. An S2 block may contain that form.
+	// (2 bytes) and their form of command.Packer. An S2 block may contain that form.
 	packedMarker      = 3
 	packedHeaderBytes = 3
 	// minCompressedBytes is the size below which a payload fits one packet and one WAL block anyway.
@@ -33,12 +33,12 @@ func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] =
 type payloadBuffer []byte
 
 // packPayload returns commands itself unless packing makes it shorter. It overwrites the buffer.
-func (b *payloadBuffer) packPayload(packer *fsm.Packer, commands []byte) []byte {
-	defer func() { *packer = fsm.Packer{} }()
+func (b *payloadBuffer) packPayload(packer *command.Packer, commands []byte) []byte {
+	defer func() { *packer = command.Packer{} }()
 	*b = append((*b)[:0], packedMarker, 0, 0)
 	packed, commandCount := *b, 0
 	for remaining := commands; len(remaining) > 0; commandCount++ {
-		var next command
+		var next payloadItem
 		if next, remaining = cutCommand(remaining); next.isHashReport {
 			return commands
 		}

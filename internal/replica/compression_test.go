@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
@@ -19,23 +20,24 @@ func TestProposalsAreCompressed(t *testing.T) {
 		config := newTestConfig()
 		config.InitialMembership[0].InitialVersion = uint32(version)
 		r := startReplica(t, config)
-		proposeRequest := func(kind fsm.Kind, request []byte) {
-			testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, kind, auth.Identity{}, request), PriorityNormal, nil))
+		proposeRequest := func(kind command.Kind, request []byte) {
+			testutil.RequireNoError(t, r.Propose(command.Append(nil, kind, auth.Identity{}, request), PriorityNormal,
+				nil))
 		}
-		proposeRequest(fsm.KindLeaseGrant, wire.AppendInt(wire.AppendInt(nil, wire.GrantTTLField, 1000), wire.GrantIDField, leaseID))
+		proposeRequest(command.KindLeaseGrant, wire.AppendInt(wire.AppendInt(nil, wire.GrantTTLField, 1000), wire.GrantIDField, leaseID))
 		for groupIndex := range groupCount {
 			g := newTestGroup()
 			for index := range maxGroupCommands {
 				key := fmt.Appendf(nil, "a/prefix/that/all/keys/share/%d/%d", groupIndex, index)
-				command := encodePut(t, &pb.PutRequest{Key: key, Value: key, Lease: leaseID * int64(index%2)})
-				commandBytes += int64(len(command))
-				g.AddCommand(1, PriorityNormal, command)
+				encodedCommand := encodePut(t, &pb.PutRequest{Key: key, Value: key, Lease: leaseID * int64(index%2)})
+				commandBytes += int64(len(encodedCommand))
+				g.AddCommand(1, PriorityNormal, encodedCommand)
 			}
 			r.proposeGroup(g)
 			r.stepUntilIdle()
 		}
 		// The lease must not refer to the buffer into which later entries were decompressed.
-		proposeRequest(fsm.KindLeaseRevoke, wire.AppendInt(nil, wire.LeaseIDField, leaseID))
+		proposeRequest(command.KindLeaseRevoke, wire.AppendInt(nil, wire.LeaseIDField, leaseID))
 		r.stepUntilIdle()
 		expectedHash := r.GetMachine().GetHash()
 		if walBytes := r.storage.log.GetAppendedBytes(); walBytes > commandBytes/2 {

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 )
 
@@ -17,7 +18,7 @@ type entryContent struct {
 	commandCount int
 	payloadBytes int
 	hashReports  [][]byte
-	unpacker     fsm.Unpacker
+	unpacker     command.Unpacker
 }
 
 // undecodedCommand is data or, if that is nil, the next command of the content at contentIndex.
@@ -59,7 +60,7 @@ func (r *entryReader) readEntries() {
 		}
 		content := entryContent{payloadBytes: len(payload)}
 		for len(payload) > 0 {
-			var next command
+			var next payloadItem
 			if next, payload = cutCommand(payload); next.isHashReport {
 				content.hashReports = append(content.hashReports, next.data)
 			} else {

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 	"quorate/test/memfs"
 )
@@ -72,7 +72,7 @@ func (r steppedReplica) stepUntilIdle() {
 }
 
 func encodePut(t testing.TB, request *pb.PutRequest) []byte {
-	return fsm.AppendCommand(nil, fsm.KindPut, auth.Identity{}, testutil.RequireResult(proto.Marshal(request))(t))
+	return command.Append(nil, command.KindPut, auth.Identity{}, testutil.RequireResult(proto.Marshal(request))(t))
 }
 
 // testGroup records the outcome of each of its commands.

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 )
 
@@ -105,7 +106,7 @@ func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ..
 
 func (g *ProposalGroup) appendToPayload(client ClientKey, priority Priority, parts ...[]byte) groupCommand {
 	added := g.extendPayload(client, priority, appendCommand(g.payload, false, parts...))
-	added.sessionID = fsm.PeekSessionID(parts[0])
+	added.sessionID = command.PeekSessionID(parts[0])
 	return added
 }
 

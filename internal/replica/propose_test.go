@@ -7,9 +7,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 
-	"quorate/internal/state/fsm"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
 )
@@ -114,8 +114,8 @@ func TestSmallWriteDoesNotOvertakeLargeWritesOfItsSession(t *testing.T) {
 	var groups []*testGroup
 	for index, valueBytes := range append(slices.Repeat([]int{maxLargeBytes / 4}, 8), 1) {
 		number.Sequence = uint64(index)
-		command := append(fsm.AppendWriteNumber(nil, number), encodePut(t, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, valueBytes)})...)
-		groups = append(groups, r.proposeGroup(newTestGroup().addCommands(ClientKey(1+index), PriorityNormal, 1, command)))
+		encodedCommand := append(command.AppendWriteNumber(nil, number), encodePut(t, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, valueBytes)})...)
+		groups = append(groups, r.proposeGroup(newTestGroup().addCommands(ClientKey(1+index), PriorityNormal, 1, encodedCommand)))
 	}
 	r.stepUntilIdle()
 	for index, g := range groups {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 )
 
 const (
@@ -48,7 +48,7 @@ type proposer struct {
 	ready              []*ProposalGroup
 	delayedKeys        map[orderKey]struct{}
 	payload            []byte
-	packer             fsm.Packer
+	packer             command.Packer
 	packed, compressed payloadBuffer
 }
 

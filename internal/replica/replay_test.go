@@ -10,6 +10,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
@@ -30,9 +31,10 @@ func TestOfflineReplayAppliesMemberRemoval(t *testing.T) {
 		grant := wire.AppendInt(wire.AppendInt(nil, wire.GrantTTLField, 1000), wire.GrantIDField, leaseID)
 		put := &pb.PutRequest{Key: fmt.Append(nil, "job/", leaseID), Lease: leaseID}
 		put.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.CreatorIDField, uint64(kv.NewCreatorID(removedID, 1))))
-		testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, fsm.KindLeaseGrant, auth.Identity{}, grant), PriorityNormal, nil))
+		testutil.RequireNoError(t, r.Propose(command.Append(nil, command.KindLeaseGrant, auth.Identity{}, grant), PriorityNormal, nil))
 		txn := testutil.RequireResult(proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}))(t)
-		testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, fsm.KindTxn, auth.Identity{}, txn), PriorityNormal, nil))
+		testutil.RequireNoError(t, r.Propose(command.Append(nil, command.KindTxn, auth.Identity{}, txn),
+			PriorityNormal, nil))
 		r.stepUntilIdle()
 	}
 	createContender(1)

@@ -65,7 +65,7 @@ type actor struct {
 	// The remaining fields belong to packageForm.
 
 	// sent has no kind once it has been applied. late has timed out, and can still be applied.
-	sent, late command
+	sent, late modelCommand
 	// verifiedRevision is one at which the contender was intact and unmarked.
 	verifiedRevision revision
 	// hasGrantEvent means that the watch can deliver the grant of token, however late.
@@ -87,11 +87,11 @@ type step struct {
 	scenario  *scenario
 	violation string
 	// applied is the command of the transition. Each has at most one.
-	applied    command
+	applied    modelCommand
 	isAccepted bool
 }
 
-func (s *step) applyCommand(c command) bool {
+func (s *step) applyCommand(c modelCommand) bool {
 	s.applied = c
 	s.isAccepted = s.server.applyCommand(c, s.scenario.omitted)
 	for index := range s.actors {
@@ -173,16 +173,16 @@ var environmentActions = []action{
 				a.renewal = renewal{}
 			}
 		}
-		return s.applyCommand(command{kind: tickCommand})
+		return s.applyCommand(modelCommand{kind: tickCommand})
 	}},
 	// A write of a try-lock's key or of a 0.4 guard is an immediate break, which excludes nothing.
 	{"put data", func(s *step, _ int8, _ *actor) bool {
 		isPermitted := s.server.name.kind == noKey || s.server.name.kind == guard
-		return s.scenario.writesName && isPermitted && s.useFault() && s.applyCommand(command{kind: putDataCommand})
+		return s.scenario.writesName && isPermitted && s.useFault() && s.applyCommand(modelCommand{kind: putDataCommand})
 	}},
 	{"delete NAME", func(s *step, _ int8, _ *actor) bool {
 		isPermitted := s.server.name.kind == data || s.server.name.kind == guard
-		return s.scenario.writesName && isPermitted && s.useFault() && s.applyCommand(command{kind: deleteNameCommand})
+		return s.scenario.writesName && isPermitted && s.useFault() && s.applyCommand(modelCommand{kind: deleteNameCommand})
 	}},
 }
 
@@ -193,7 +193,7 @@ var commonActions = []action{
 		if a.token == 0 || !s.useFault() {
 			return false
 		}
-		s.applyCommand(command{kind: breakCommand, actor: index, token: a.token})
+		s.applyCommand(modelCommand{kind: breakCommand, actor: index, token: a.token})
 		return true
 	}},
 }
@@ -208,12 +208,12 @@ var actionsByForm = [formCount][]action{
 		newStart(func(*step, int8) bool { return true })},
 	version4PackageForm: {renewAtOnce, newEnqueue(version4EnqueueCommand), newRelease(version4ReleaseCommand),
 		{"create guard", func(s *step, index int8, a *actor) bool {
-			return a.phase == queued && s.server.findOldest() == index && s.applyCommand(command{kind: version4GuardCommand, actor: index})
+			return a.phase == queued && s.server.findOldest() == index && s.applyCommand(modelCommand{kind: version4GuardCommand, actor: index})
 		}},
 		{"delete wait marker", func(s *step, index int8, a *actor) bool {
 			hasGuard := s.server.name.kind == version4Guard && s.server.name.owner == index
 			return a.phase == queued && hasGuard && !a.isOvertaken && s.server.contenders[index].state == foreignWaiting &&
-				s.applyCommand(command{kind: version4UnmarkCommand, actor: index})
+				s.applyCommand(modelCommand{kind: version4UnmarkCommand, actor: index})
 		}},
 		newStart(func(s *step, index int8) bool { return s.server.contenders[index].state == foreign })},
 }
@@ -222,7 +222,7 @@ func isContenderGranted(s *step, index int8) bool { return s.server.contenders[i
 
 // renewAtOnce has no delay, which gives the holder the longest time to work.
 var renewAtOnce = action{"renew", func(s *step, index int8, a *actor) bool {
-	if s.applyCommand(command{kind: renewCommand, actor: index}) {
+	if s.applyCommand(modelCommand{kind: renewCommand, actor: index}) {
 		a.leaseTicks = ttlTicks
 		isLost := s.scenario.forms[index] == promptPackageForm && s.server.leases[index].lossRevision > a.token
 		if a.phase != idle && !isLost {
@@ -238,7 +238,7 @@ func newEnqueue(kind commandKind) action {
 			return false
 		}
 		switch {
-		case !s.applyCommand(command{kind: kind, actor: index, epoch: a.epoch}):
+		case !s.applyCommand(modelCommand{kind: kind, actor: index, epoch: a.epoch}):
 			a.finishAttempt()
 			return true
 		case kind == tryLockCommand:
@@ -266,7 +266,7 @@ func newRelease(kind commandKind) action {
 		if a.phase != stopped {
 			return false
 		}
-		s.applyCommand(command{kind: kind, actor: index, epoch: a.epoch, token: a.token})
+		s.applyCommand(modelCommand{kind: kind, actor: index, epoch: a.epoch, token: a.token})
 		a.finishAttempt()
 		return true
 	}}

@@ -7,14 +7,14 @@ var packageActions = []action{
 			return false
 		}
 		a.phase = awaitingResponse
-		a.sent = command{kind: acquireCommand, actor: index, epoch: a.epoch}
+		a.sent = modelCommand{kind: acquireCommand, actor: index, epoch: a.epoch}
 		return true
 	}},
 	{"send Release", func(_ *step, index int8, a *actor) bool {
 		if a.phase != stopped {
 			return false
 		}
-		release := command{kind: releaseCommand, actor: index, epoch: a.epoch, token: a.token}
+		release := modelCommand{kind: releaseCommand, actor: index, epoch: a.epoch, token: a.token}
 		a.finishAttempt()
 		a.phase = awaitingResponse
 		a.sent = release
@@ -46,7 +46,7 @@ var packageActions = []action{
 			return false
 		}
 		s.applyCommand(a.late)
-		a.late = command{}
+		a.late = modelCommand{}
 		return true
 	}},
 	{"raise epoch", func(s *step, index int8, a *actor) bool {
@@ -55,7 +55,7 @@ var packageActions = []action{
 		}
 		a.epoch++
 		a.phase = listing
-		s.applyCommand(command{kind: raiseEpochCommand, actor: index, epoch: a.epoch})
+		s.applyCommand(modelCommand{kind: raiseEpochCommand, actor: index, epoch: a.epoch})
 		return true
 	}},
 	{"list contenders", func(s *step, index int8, a *actor) bool {
@@ -88,7 +88,7 @@ var packageActions = []action{
 		if !a.renewal.isSent || a.renewal.isApplied {
 			return false
 		}
-		if s.applyCommand(command{kind: renewCommand, actor: index}) {
+		if s.applyCommand(modelCommand{kind: renewCommand, actor: index}) {
 			a.renewal.isApplied = true
 			a.renewal.lossRevision = s.server.leases[index].lossRevision
 		} else {
@@ -109,7 +109,7 @@ func applySentCommand(s *step, index int8, a *actor) bool {
 		a.verifiedRevision = stored.token
 		a.hasGrantEvent = stored.state == granted
 	}
-	a.sent = command{}
+	a.sent = modelCommand{}
 	return true
 }
 

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -43,7 +44,7 @@ func (s *scenario) replaySchedule(schedule []transition) error {
 	current, next := s.buildInitialWorld(), &step{scenario: s}
 	for actor := range int8(actorCount) {
 		if s.attemptCounts[actor] > 0 {
-			r.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: getLeaseID(actor), TTL: ttlTicks}, &pb.LeaseGrantResponse{})
+			r.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: getLeaseID(actor), TTL: ttlTicks}, &pb.LeaseGrantResponse{})
 		}
 	}
 	for index, t := range schedule {
@@ -65,10 +66,10 @@ func (r *replay) beginEntry(elapsed time.Duration) {
 }
 
 // applyRequest reports whether the request succeeded.
-func (r *replay) applyRequest(kind fsm.Kind, request, response proto.Message) bool {
+func (r *replay) applyRequest(kind command.Kind, request, response proto.Message) bool {
 	encoded, err := proto.Marshal(request)
 	var result fsm.Result
-	r.machine.Apply(fsm.AppendCommand(nil, kind, auth.Identity{}, encoded), &result)
+	r.machine.Apply(command.Append(nil, kind, auth.Identity{}, encoded), &result)
 	if err := cmp.Or(err, proto.Unmarshal(result.Response, response)); err != nil {
 		panic(fmt.Sprintf("encode %T or decode its response: %v", request, err))
 	}
@@ -79,7 +80,7 @@ func (r *replay) applyRequest(kind fsm.Kind, request, response proto.Message) bo
 func (r *replay) applyTxn(key []byte, createRevision int64, operations ...*pb.RequestOp) bool {
 	compare := &pb.Compare{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: createRevision}}
 	var response pb.TxnResponse
-	return r.applyRequest(fsm.KindTxn, &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: operations}, &response) && response.Succeeded
+	return r.applyRequest(command.KindTxn, &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: operations}, &response) && response.Succeeded
 }
 
 func newPut(key, value []byte, leaseID int64) *pb.RequestOp {
@@ -110,30 +111,30 @@ func (r *replay) applyStep(s *step) error {
 		return r.applyRenewal(s)
 	case acquireCommand:
 		request := &coordinationpb.AcquireRequest{Name: name, Lease: leaseID, Epoch: epoch, ChecksLossRevision: true}
-		isAccepted = r.applyRequest(fsm.KindAcquire, request, &coordinationpb.AcquireResponse{})
+		isAccepted = r.applyRequest(command.KindAcquire, request, &coordinationpb.AcquireResponse{})
 	case releaseCommand:
 		request := &coordinationpb.ReleaseRequest{Key: key, Lease: leaseID, Epoch: epoch, Token: token}
-		r.applyRequest(fsm.KindRelease, request, &coordinationpb.ReleaseResponse{})
+		r.applyRequest(command.KindRelease, request, &coordinationpb.ReleaseResponse{})
 	case raiseEpochCommand:
 		request := &coordinationpb.RaiseEpochRequest{Lease: leaseID, Epoch: epoch}
-		isAccepted = r.applyRequest(fsm.KindRaiseEpoch, request, &coordinationpb.RaiseEpochResponse{})
+		isAccepted = r.applyRequest(command.KindRaiseEpoch, request, &coordinationpb.RaiseEpochResponse{})
 	case breakCommand:
 		var response coordinationpb.BreakResponse
-		isAccepted = r.applyRequest(fsm.KindBreak, &coordinationpb.BreakRequest{Name: name, Token: token}, &response) && response.Holder != nil
+		isAccepted = r.applyRequest(command.KindBreak, &coordinationpb.BreakRequest{Name: name, Token: token}, &response) && response.Holder != nil
 	case serviceLockCommand:
 		isAccepted = r.applyServiceLock(leaseID)
 	case putKeyCommand:
 		isAccepted = r.applyTxn(key, 0, newPut(key, nil, leaseID))
 	case deleteKeyCommand:
-		r.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: key}, &pb.DeleteRangeResponse{})
+		r.applyRequest(command.KindDelete, &pb.DeleteRangeRequest{Key: key}, &pb.DeleteRangeResponse{})
 	case tryLockCommand:
 		isAccepted = r.applyTxn(name, 0, newPut(name, nil, leaseID))
 	case tryUnlockCommand:
 		isAccepted = r.applyTxn(name, token, newDeletion(name))
 	case putDataCommand:
-		isAccepted = r.applyRequest(fsm.KindPut, &pb.PutRequest{Key: name}, &pb.PutResponse{})
+		isAccepted = r.applyRequest(command.KindPut, &pb.PutRequest{Key: name}, &pb.PutResponse{})
 	case deleteNameCommand:
-		isAccepted = r.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: name}, &pb.DeleteRangeResponse{})
+		isAccepted = r.applyRequest(command.KindDelete, &pb.DeleteRangeRequest{Key: name}, &pb.DeleteRangeResponse{})
 	default:
 		isAccepted = r.applyVersion4Command(s)
 	}
@@ -162,13 +163,13 @@ func (r *replay) applyVersion4Command(s *step) bool {
 	if r.readKey(name).Lease == leaseID {
 		deletions = append(deletions, newDeletion(name))
 	}
-	return r.applyRequest(fsm.KindTxn, &pb.TxnRequest{Success: deletions}, &pb.TxnResponse{})
+	return r.applyRequest(command.KindTxn, &pb.TxnRequest{Success: deletions}, &pb.TxnResponse{})
 }
 
 func (r *replay) applyRenewal(s *step) error {
 	actor := s.applied.actor
 	var response coordinationpb.RenewResponse
-	r.applyRequest(fsm.KindLeaseRenew, &coordinationpb.RenewRequest{Lease: getLeaseID(actor)}, &response)
+	r.applyRequest(command.KindLeaseRenew, &coordinationpb.RenewRequest{Lease: getLeaseID(actor)}, &response)
 	if isRenewed := response.TtlSeconds > 0; isRenewed != s.isAccepted {
 		return fmt.Errorf("the renewal has TTL %d, but isAccepted is %t in the model", response.TtlSeconds, s.isAccepted)
 	}
@@ -217,7 +218,7 @@ func (r *replay) applyServiceLock(leaseID int64) bool {
 	for {
 		var response lockcallpb.JoinResponse
 		request.CallNumber++
-		if isAccepted := r.applyRequest(fsm.KindJoinLockCall, request, &response); !isAccepted || response.Token != 0 {
+		if isAccepted := r.applyRequest(command.KindJoinLockCall, request, &response); !isAccepted || response.Token != 0 {
 			return isAccepted
 		}
 		request.Registration = response.Registration

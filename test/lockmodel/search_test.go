@@ -103,7 +103,7 @@ func (w *world) normalizeRevisions() {
 // serverStep identifies a command in a state of the server.
 type serverStep struct {
 	server  server
-	command command
+	command modelCommand
 }
 
 // searchResult has the shortest schedule with a violation, if there is one, and one schedule that ends with each serverStep.

@@ -108,7 +108,7 @@ const (
 	tickCommand
 )
 
-type command struct {
+type modelCommand struct {
 	kind  commandKind
 	actor int8
 	epoch int8
@@ -132,7 +132,7 @@ func (s *server) createRevision() revision {
 }
 
 // applyCommand executes c without the rule omitted, and reports whether it had its intended effect.
-func (s *server) applyCommand(c command, omitted rule) bool {
+func (s *server) applyCommand(c modelCommand, omitted rule) bool {
 	isAccepted := s.executeCommand(c, omitted)
 	if oldest := s.findOldest(); oldest != noActor && s.contenders[oldest].state == waiting && s.canGrant(oldest, omitted) {
 		s.createRevision()
@@ -146,7 +146,7 @@ func (s *server) canGrant(actor int8, omitted rule) bool {
 	return !isNameTaken || s.contenders[actor].isServiceCall || omitted == ruleTryLockDelays
 }
 
-func (s *server) executeCommand(c command, omitted rule) bool {
+func (s *server) executeCommand(c modelCommand, omitted rule) bool {
 	switch c.kind {
 	case acquireCommand, releaseCommand, raiseEpochCommand:
 		return s.executeWithEpoch(c, omitted)
@@ -188,7 +188,7 @@ func (s *server) executeCommand(c command, omitted rule) bool {
 	return true
 }
 
-func (s *server) executeWithEpoch(c command, omitted rule) bool {
+func (s *server) executeWithEpoch(c modelCommand, omitted rule) bool {
 	l := &s.leases[c.actor]
 	isUnchecked := omitted == ruleEpoch || (omitted == ruleReleaseNamesToken && c.kind == releaseCommand)
 	if l.remainingTicks == 0 || (c.epoch < l.epoch && !isUnchecked) {
@@ -247,7 +247,7 @@ func (s *server) executeTryLock(actor int8, omitted rule) bool {
 }
 
 // executeVersion4Command executes the transactions of the packages of release 0.4, which write their own guard.
-func (s *server) executeVersion4Command(c command) bool {
+func (s *server) executeVersion4Command(c modelCommand) bool {
 	own := &s.contenders[c.actor]
 	switch {
 	case c.kind == version4EnqueueCommand && (s.name.kind != noKey || s.findOldest() != noActor):
@@ -271,7 +271,7 @@ func (s *server) executeVersion4Command(c command) bool {
 	return true
 }
 
-func (s *server) breakLock(c command, omitted rule) bool {
+func (s *server) breakLock(c modelCommand, omitted rule) bool {
 	holder := &s.contenders[c.actor]
 	isQueueHolder := s.findOldest() == c.actor && holder.token == c.token && (holder.state == foreign || holder.state >= granted)
 	isTryLockHolder := s.name == nameKey{kind: tryLock, owner: c.actor, token: c.token}

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/proxy"
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -102,5 +102,5 @@ func (m *proxyMachine) connectUpstream(address string, done func([]proxy.Simulat
 // buildSiblingRegistration returns the first command of a proxy in another container with the same listen address.
 func (m *proxyMachine) buildSiblingRegistration() []byte {
 	registration := wire.Registration{Secret: m.world.random.Uint64(), HasRun: true, AddressName: m.options.AddressName}
-	return fsm.AppendCommand(nil, fsm.KindRegisterSession, auth.Identity{}, registration.Encode())
+	return command.Append(nil, command.KindRegisterSession, auth.Identity{}, registration.Encode())
 }

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
@@ -24,9 +25,9 @@ const (
 	maxBatchedResponseBytes = 1 << 10
 )
 
-var commandKinds = map[batchrpc.Kind]fsm.Kind{
-	batchrpc.KindRenew: fsm.KindLeaseRenew, batchrpc.KindRegister: fsm.KindRegisterSession,
-	batchrpc.KindPut: fsm.KindPut, batchrpc.KindGrant: fsm.KindLeaseGrant,
+var commandKinds = map[batchrpc.Kind]command.Kind{
+	batchrpc.KindRenew: command.KindLeaseRenew, batchrpc.KindRegister: command.KindRegisterSession,
+	batchrpc.KindPut: command.KindPut, batchrpc.KindGrant: command.KindLeaseGrant,
 }
 
 // replica serves the methods that proxies call, as package api does, from a real state machine.
@@ -180,15 +181,15 @@ func (h *batchHandler) startCommand(flushQueue *rpc.FlushQueue, id uint64, reque
 	}}
 	kind, body := commandKinds[request.Kind], request.Body
 	if request.Number.SessionID != 0 {
-		p.command = fsm.AppendWriteNumber(nil, request.Number)
+		p.command = command.AppendWriteNumber(nil, request.Number)
 		if request.Kind == batchrpc.KindNoOp || h.world.drawChance(h.refusalPercent) {
-			kind, body = fsm.KindRefusal, wire.AppendStatus(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+			kind, body = command.KindRefusal, wire.AppendStatus(nil, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
 	}
-	if p.command = fsm.AppendCommand(p.command, kind, auth.Identity{}, body); kind == fsm.KindLeaseRenew {
+	if p.command = command.Append(p.command, kind, auth.Identity{}, body); kind == command.KindLeaseRenew {
 		p.onCommit = func() { h.world.recordRenewal(body) }
 	}
-	h.addProposal(kind == fsm.KindLeaseRenew, p)
+	h.addProposal(kind == command.KindLeaseRenew, p)
 }
 
 func (h *batchHandler) convertResult(result *fsm.Result) batchrpc.Response {

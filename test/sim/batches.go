@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/replica"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -30,14 +30,14 @@ func (w *worker) sendBatchRequests(n *node) {
 	} else {
 		deletion := &pb.DeleteRangeRequest{Key: []byte(batchPrefix), RangeEnd: []byte(batchEnd)}
 		request := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}}
-		n.submitCommand("delete "+batchPrefix, fsm.KindTxn, request, func(o *operation) {
+		n.submitCommand("delete "+batchPrefix, command.KindTxn, request, func(o *operation) {
 			if c.checker.history.getVersion(batchKeys[0], o.revision).number != 0 {
 				reportViolation(checkerRevisions, "%s returned revision %d, at which the keys exist", o.description, o.revision)
 			}
 		})
 	}
 	n.submitWrite(&write{key: "key/0"})
-	n.submitCommand(fmt.Sprint("compact at ", revision+2), fsm.KindCompact, &pb.CompactionRequest{Revision: revision + 2}, func(*operation) {})
+	n.submitCommand(fmt.Sprint("compact at ", revision+2), command.KindCompact, &pb.CompactionRequest{Revision: revision + 2}, func(*operation) {})
 	for _, reader := range c.nodes {
 		for range 2 {
 			reader.scheduleInProcess(c.drawDuration(2*(c.config.maxSyncDelay+c.config.maxStepDelay+c.network.maxDelay)), func() {
@@ -59,7 +59,7 @@ func (n *node) submitBatchPut(leaseID int64) {
 		put := &pb.PutRequest{Key: []byte(key), Value: []byte(w.value), Lease: leaseID}
 		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	}
-	n.submitCommand("write "+w.name+" to "+batchPrefix, fsm.KindTxn, request, func(o *operation) {
+	n.submitCommand("write "+w.name+" to "+batchPrefix, command.KindTxn, request, func(o *operation) {
 		var response pb.TxnResponse
 		o.decodeResponse(&response)
 		checker.checkWrite(o, w, &response)

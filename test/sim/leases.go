@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 )
 
 const (
@@ -54,14 +54,14 @@ func (n *node) submitGrant(ttlSeconds int64, onReady func(*leaseRecord)) {
 	leases := n.cluster.checker.leases
 	lease := &leaseRecord{id: int64(len(leases) + 1), ttl: time.Duration(ttlSeconds) * time.Second}
 	leases[lease.id] = lease
-	n.submitCommand(fmt.Sprint("grant lease ", lease.id), fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: lease.id, TTL: ttlSeconds}, func(o *operation) {
+	n.submitCommand(fmt.Sprint("grant lease ", lease.id), command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: lease.id, TTL: ttlSeconds}, func(o *operation) {
 		lease.recordRenewal(o.sendTime)
 		n.submitWrite(&write{key: lease.getSessionKey(), lease: lease.id, onApplied: func(int64) { onReady(lease) }})
 	})
 }
 
 func (n *node) submitRenewal(lease *leaseRecord) *operation {
-	return n.submitCommand(fmt.Sprint("renew lease ", lease.id), fsm.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: lease.id}, func(o *operation) {
+	return n.submitCommand(fmt.Sprint("renew lease ", lease.id), command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: lease.id}, func(o *operation) {
 		var response pb.LeaseKeepAliveResponse
 		o.decodeResponse(&response)
 		if response.GetTTL() > 0 {
@@ -74,7 +74,7 @@ func (n *node) submitRenewal(lease *leaseRecord) *operation {
 
 func (n *node) submitRevoke(lease *leaseRecord) {
 	lease.isRevokeRequested = true
-	n.submitCommand(fmt.Sprint("revoke lease ", lease.id), fsm.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: lease.id}, func(*operation) {})
+	n.submitCommand(fmt.Sprint("revoke lease ", lease.id), command.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: lease.id}, func(*operation) {})
 }
 
 // checkDeletion accepts a client's delete of one key or of batchKeys, or the end of a lease with exactly its keys.

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/wire"
 )
@@ -93,31 +94,31 @@ func encodeRequest(request proto.Message) []byte {
 }
 
 // prepareWrite returns the form in which the server proposes a request.
-func prepareWrite(machine *fsm.Machine, kind fsm.Kind, message []byte) (fsm.Write, error) {
+func prepareWrite(machine *fsm.Machine, kind command.Kind, message []byte) (fsm.Write, error) {
 	switch kind {
-	case fsm.KindTxn:
+	case command.KindTxn:
 		var request wire.TxnRequest
 		if err := request.Decode(message); err != nil {
 			return fsm.Write{}, err
 		}
 		return machine.PrepareTxn(&request, message)
-	case fsm.KindLeaseRevoke:
+	case command.KindLeaseRevoke:
 		return machine.PrepareRevoke(message)
-	case fsm.KindCompact:
+	case command.KindCompact:
 		return fsm.PrepareCompaction(message)
 	default:
 		return fsm.Write{Kind: kind, Request: message}, nil
 	}
 }
 
-func (n *node) submitCommand(description string, kind fsm.Kind, request proto.Message, checkSuccess func(*operation)) *operation {
+func (n *node) submitCommand(description string, kind command.Kind, request proto.Message, checkSuccess func(*operation)) *operation {
 	o := &operation{description: description, checkSuccess: checkSuccess}
 	return n.submitOperation(o, func() error {
 		prepared, err := prepareWrite(n.replica.GetMachine(), kind, encodeRequest(request))
 		if err != nil {
 			return err
 		}
-		if prepared.Kind == fsm.KindConditionalWrite {
+		if prepared.Kind == command.KindConditionalWrite {
 			n.cluster.counters["conditional write"]++
 		}
 		o.group.AddCommand(1, replica.PriorityNormal, prepared.AppendPrefix(nil, auth.Identity{}), prepared.Request)
@@ -164,7 +165,7 @@ func (n *node) submitWrite(w *write) *operation {
 		}
 		request.Compare = []*pb.Compare{compare}
 	}
-	return n.submitCommand("write "+w.name+" to "+w.key, fsm.KindTxn, request, func(o *operation) {
+	return n.submitCommand("write "+w.name+" to "+w.key, command.KindTxn, request, func(o *operation) {
 		var response pb.TxnResponse
 		o.decodeResponse(&response)
 		o.revision = response.GetHeader().GetRevision()

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/replica"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 )
 
 func TestSeedsWithStreamedReplay(t *testing.T) {
@@ -27,7 +27,7 @@ func TestStreamedReplayAppliesAndCompactsNewRevisions(t *testing.T) {
 			n.submitWrite(&write{key: "key"})
 		}
 		s.runFor(pollInterval)
-		n.submitCommand("compact", fsm.KindCompact, &pb.CompactionRequest{Revision: compactRevision}, func(*operation) {})
+		n.submitCommand("compact", command.KindCompact, &pb.CompactionRequest{Revision: compactRevision}, func(*operation) {})
 		s.runFor(pollInterval)
 		// The batch of this write saves the commit index of the compaction.
 		n.submitWrite(&write{key: "key"})

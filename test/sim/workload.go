@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 )
 
 // worker is an open-loop client: it sends its next request without waiting for earlier ones.
@@ -57,7 +57,7 @@ func (w *worker) sendRequest(n *node) {
 		n.submitWrite(&write{key: key, isDelete: true})
 	case choice < 55:
 		revision := 1 + c.random.Int64N(history.getLastRevision())
-		n.submitCommand(fmt.Sprint("compact at ", revision), fsm.KindCompact, &pb.CompactionRequest{Revision: revision}, func(*operation) {})
+		n.submitCommand(fmt.Sprint("compact at ", revision), command.KindCompact, &pb.CompactionRequest{Revision: revision}, func(*operation) {})
 	default:
 		w.sendSessionRequest(n)
 	}

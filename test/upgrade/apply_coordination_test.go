@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/internal/wire/lockcallpb"
@@ -30,12 +31,12 @@ type coordinationRecorder struct {
 	epochs    map[int64]uint64
 	processes [3]lockcallpb.JoinRequest
 	// successCounts shows that the scenario does not only record refusals.
-	successCounts map[fsm.Kind]int
+	successCounts map[command.Kind]int
 }
 
 // applyCoordinationScenario mixes every command of version 5 with the lock keys of release 0.4.
 func (l *logRecorder) applyCoordinationScenario() {
-	r := &coordinationRecorder{logRecorder: l, epochs: map[int64]uint64{}, successCounts: map[fsm.Kind]int{}}
+	r := &coordinationRecorder{logRecorder: l, epochs: map[int64]uint64{}, successCounts: map[command.Kind]int{}}
 	l.applyRandomEntries(func() {
 		switch l.random.IntN(5) {
 		case 0, 1:
@@ -47,14 +48,14 @@ func (l *logRecorder) applyCoordinationScenario() {
 		}
 	})
 	const minSuccessCount = 20
-	for kind := fsm.KindAcquire; kind <= fsm.KindLeaveLockCalls; kind++ {
+	for kind := command.KindAcquire; kind <= command.KindLeaveLockCalls; kind++ {
 		if count := r.successCounts[kind]; count < minSuccessCount {
 			l.t.Errorf("%d commands of kind %d succeeded, expected at least %d", count, kind, minSuccessCount)
 		}
 	}
 }
 
-func (r *coordinationRecorder) applyCounted(kind fsm.Kind, request proto.Message) []byte {
+func (r *coordinationRecorder) applyCounted(kind command.Kind, request proto.Message) []byte {
 	refusalCount := r.refusalCount
 	response := r.applyAndDigestResponse(kind, request)
 	if r.refusalCount == refusalCount {
@@ -91,28 +92,28 @@ func (r *coordinationRecorder) applyCoordinationCommand() {
 	key, token, epoch := contender.Key, contender.Token, r.drawEpoch(contender.Lease)
 	switch r.random.IntN(16) {
 	case 0, 1, 2, 3, 4:
-		r.applyCounted(fsm.KindRelease, &coordinationpb.ReleaseRequest{
+		r.applyCounted(command.KindRelease, &coordinationpb.ReleaseRequest{
 			Key: key, Lease: contender.Lease, Epoch: epoch, Token: token,
 		})
 	case 5, 6:
-		r.applyCounted(fsm.KindProclaim, &coordinationpb.ProclaimRequest{
+		r.applyCounted(command.KindProclaim, &coordinationpb.ProclaimRequest{
 			Key: key, Lease: contender.Lease, Epoch: epoch, Token: token, Value: r.drawKey(),
 		})
 	case 7, 8:
-		r.applyCounted(fsm.KindTransfer, &coordinationpb.TransferRequest{
+		r.applyCounted(command.KindTransfer, &coordinationpb.TransferRequest{
 			Key: key, Lease: contender.Lease, Epoch: epoch, Token: token, NewLease: leaseID,
 		})
 	case 9:
-		r.applyCounted(fsm.KindBreak, &coordinationpb.BreakRequest{
+		r.applyCounted(command.KindBreak, &coordinationpb.BreakRequest{
 			Name: name, Token: token, Immediately: r.drawChance(2), Force: r.drawChance(8),
 		})
 	case 10:
 		r.epochs[leaseID]++
-		r.applyCounted(fsm.KindRaiseEpoch, &coordinationpb.RaiseEpochRequest{
+		r.applyCounted(command.KindRaiseEpoch, &coordinationpb.RaiseEpochRequest{
 			Lease: leaseID, Epoch: r.drawEpoch(leaseID),
 		})
 	default:
-		r.applyCounted(fsm.KindAcquire, &coordinationpb.AcquireRequest{
+		r.applyCounted(command.KindAcquire, &coordinationpb.AcquireRequest{
 			Name: name, Lease: leaseID, Epoch: r.drawEpoch(leaseID), Value: r.drawKey(),
 			OnlyIfFree: r.drawChance(4), ChecksLossRevision: !r.drawChance(4),
 		})
@@ -127,7 +128,7 @@ func (r *coordinationRecorder) applyLockCall() {
 	join.ProcessSecret = bytes.Repeat([]byte{byte(1 + index)}, secretBytes)
 	join.MemberId = uint64(index)
 	if r.drawChance(2) {
-		r.applyCounted(fsm.KindLeaveLockCalls, &lockcallpb.LeaveRequest{
+		r.applyCounted(command.KindLeaveLockCalls, &lockcallpb.LeaveRequest{
 			ProcessSecret: join.ProcessSecret,
 			CallNumbers:   []uint64{join.CallNumber - min(join.CallNumber, r.random.Uint64N(3))},
 			StopsProcess:  r.drawChance(20),
@@ -140,7 +141,7 @@ func (r *coordinationRecorder) applyLockCall() {
 	join.KeepsValue = r.drawChance(2)
 	join.CallNumber++
 	var response lockcallpb.JoinResponse
-	testutil.RequireNoError(r.t, proto.Unmarshal(r.applyCounted(fsm.KindJoinLockCall, join), &response))
+	testutil.RequireNoError(r.t, proto.Unmarshal(r.applyCounted(command.KindJoinLockCall, join), &response))
 	if response.Registration != 0 {
 		join.Registration = response.Registration
 	}

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/wire"
 )
@@ -17,8 +18,8 @@ func formatContenderKey(name []byte, leaseID int64) []byte {
 }
 
 // applyAndDigestResponse is applyRequest that also digests the response, and returns it.
-func (l *logRecorder) applyAndDigestResponse(kind fsm.Kind, request proto.Message) []byte {
-	response := l.applyCommand(fsm.AppendCommand(nil, kind, l.caller, l.encodeRequest(request)))
+func (l *logRecorder) applyAndDigestResponse(kind command.Kind, request proto.Message) []byte {
+	response := l.applyCommand(command.Append(nil, kind, l.caller, l.encodeRequest(request)))
 	fmt.Fprintf(l.digest, "%x\n", response)
 	return response
 }
@@ -43,14 +44,14 @@ func (l *logRecorder) applyLockKeyWrite() {
 	contender := &pb.PutRequest{Key: formatContenderKey(name, leaseID), Lease: leaseID}
 	switch l.random.IntN(14) {
 	case 0, 1:
-		l.applyAndDigestResponse(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 3})
+		l.applyAndDigestResponse(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 3})
 	case 2:
-		l.applyAndDigestResponse(fsm.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: leaseID})
+		l.applyAndDigestResponse(command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: leaseID})
 	case 3, 4: // A call of the Lock service on a member, which may have been removed.
 		creatorID := (1+l.random.Uint64N(memberCount+1))<<32 | uint64(4+l.random.IntN(100))
 		contender.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.CreatorIDField, creatorID))
 		l.machine.MemberIDs = []uint64{1, 2, memberCount}
-		l.applyAndDigestResponse(fsm.KindPut, contender)
+		l.applyAndDigestResponse(command.KindPut, contender)
 	case 5: // etcd's concurrency.Mutex.
 		txn := buildCreation(contender)
 		owner := buildRangeOperation(&pb.RangeRequest{
@@ -59,31 +60,32 @@ func (l *logRecorder) applyLockKeyWrite() {
 		})
 		txn.Success = append(txn.Success, owner)
 		txn.Failure = append(txn.Failure, owner)
-		l.applyAndDigestResponse(fsm.KindTxn, txn)
+		l.applyAndDigestResponse(command.KindTxn, txn)
 	case 6: // A package's contender with its wait marker.
 		txn := buildCreation(contender)
 		markerKey := fmt.Appendf(nil, "%s/waiting", contender.Key)
 		marker := &pb.PutRequest{Key: markerKey, Value: contender.Key, Lease: leaseID}
 		txn.Success = append(txn.Success, wrapPut(marker))
-		l.applyAndDigestResponse(fsm.KindTxn, txn)
+		l.applyAndDigestResponse(command.KindTxn, txn)
 	case 7: // A package's guard, or a try-lock.
 		value := [][]byte{contender.Key, []byte("owner")}[l.random.IntN(2)]
-		l.applyAndDigestResponse(fsm.KindTxn, buildCreation(&pb.PutRequest{Key: name, Value: value, Lease: leaseID}))
+		l.applyAndDigestResponse(command.KindTxn, buildCreation(&pb.PutRequest{Key: name, Value: value,
+			Lease: leaseID}))
 	case 8:
 		contender.Lease = l.drawLeaseID()
-		l.applyAndDigestResponse(fsm.KindPut, contender)
+		l.applyAndDigestResponse(command.KindPut, contender)
 	case 9:
-		l.applyAndDigestResponse(fsm.KindDelete, &pb.DeleteRangeRequest{Key: name})
+		l.applyAndDigestResponse(command.KindDelete, &pb.DeleteRangeRequest{Key: name})
 	case 10:
 		if l.drawChance(4) {
 			l.machine.WithdrawWaiters(1 + l.random.Uint64N(memberCount))
 		}
 	case 11:
 		if l.drawChance(4) {
-			l.applyAndDigestResponse(fsm.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: leaseID})
+			l.applyAndDigestResponse(command.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: leaseID})
 		}
 	default:
-		l.applyAndDigestResponse(fsm.KindDelete, &pb.DeleteRangeRequest{Key: contender.Key, PrevKv: true})
+		l.applyAndDigestResponse(command.KindDelete, &pb.DeleteRangeRequest{Key: contender.Key, PrevKv: true})
 	}
 }
 

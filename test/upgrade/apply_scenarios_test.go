@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/quota"
 )
@@ -62,7 +63,7 @@ func (l *logRecorder) applySessionScenario() {
 		if session.id == 0 || l.drawChance(100) {
 			session.secret, session.sequence = l.random.Uint64(), 0
 			request := protowire.AppendFixed64(slices.Repeat([]byte{byte(index)}, nameBytes), session.secret)
-			session.id, _ = protowire.ConsumeVarint(l.applyCommand(fsm.AppendCommand(nil, fsm.KindRegisterSession, l.caller, request)))
+			session.id, _ = protowire.ConsumeVarint(l.applyCommand(command.Append(nil, command.KindRegisterSession, l.caller, request)))
 		}
 		sequence := session.sequence
 		if l.drawChance(4) {
@@ -71,22 +72,23 @@ func (l *logRecorder) applySessionScenario() {
 		if sequence == session.sequence {
 			session.sequence++
 		}
-		command := protowire.AppendFixed64(protowire.AppendVarint([]byte{byte(fsm.KindNumberedWrite)}, session.id), session.secret)
-		command = protowire.AppendVarint(protowire.AppendVarint(command, sequence), min(sequence, l.random.Uint64N(4)))
-		estimate := []byte{byte(fsm.KindTxn), byte(l.random.IntN(100))}
-		l.applyCommand(fsm.AppendCommand(command, fsm.KindEstimatedWrite, l.caller, append(estimate, l.encodeRequest(l.drawTxn())...)))
+		encodedCommand := protowire.AppendFixed64(protowire.AppendVarint([]byte{byte(command.KindNumberedWrite)}, session.id), session.secret)
+		encodedCommand = protowire.AppendVarint(protowire.AppendVarint(encodedCommand, sequence),
+			min(sequence, l.random.Uint64N(4)))
+		estimate := []byte{byte(command.KindTxn), byte(l.random.IntN(100))}
+		l.applyCommand(command.Append(encodedCommand, command.KindEstimatedWrite, l.caller, append(estimate, l.encodeRequest(l.drawTxn())...)))
 	})
 }
 
 // applyConditionalWrite encodes the condition itself, so that a change of its layout changes the digest.
 func (l *logRecorder) applyConditionalWrite() {
-	kind, operation := fsm.KindPut, l.encodeRequest(l.drawPut())
+	kind, operation := command.KindPut, l.encodeRequest(l.drawPut())
 	if l.drawChance(3) {
-		kind, operation = fsm.KindDelete, l.encodeRequest(&pb.DeleteRangeRequest{Key: l.drawKey()})
+		kind, operation = command.KindDelete, l.encodeRequest(&pb.DeleteRangeRequest{Key: l.drawKey()})
 	}
 	targets := []pb.Compare_CompareTarget{pb.Compare_VERSION, pb.Compare_CREATE, pb.Compare_MOD, pb.Compare_LEASE}
 	condition := []byte{byte(kind), byte(targets[l.random.IntN(len(targets))]), byte(l.random.IntN(4)), byte(l.random.IntN(2)), byte(l.random.IntN(3))}
-	l.applyEncoded(fsm.KindConditionalWrite, append(condition, operation...))
+	l.applyEncoded(command.KindConditionalWrite, append(condition, operation...))
 }
 
 func (l *logRecorder) applyRandomEntries(applyCommand func()) {
@@ -167,22 +169,22 @@ func (l *logRecorder) drawTxn() *pb.TxnRequest {
 	return txn
 }
 
-func (l *logRecorder) drawRequest() (fsm.Kind, proto.Message) {
+func (l *logRecorder) drawRequest() (command.Kind, proto.Message) {
 	switch l.random.IntN(16) {
 	case 0:
-		return fsm.KindDelete, l.drawDelete()
+		return command.KindDelete, l.drawDelete()
 	case 1:
-		return []fsm.Kind{fsm.KindCompact, fsm.KindAutoCompact}[l.random.IntN(2)], &pb.CompactionRequest{Revision: l.drawRevision()}
+		return []command.Kind{command.KindCompact, command.KindAutoCompact}[l.random.IntN(2)], &pb.CompactionRequest{Revision: l.drawRevision()}
 	case 2, 3:
-		return fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: l.drawLeaseID(), TTL: []int64{-1, 0, 1, 2, 5, 9e9, 9e9 + 1}[l.random.IntN(7)]}
+		return command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: l.drawLeaseID(), TTL: []int64{-1, 0, 1, 2, 5, 9e9, 9e9 + 1}[l.random.IntN(7)]}
 	case 4:
-		return fsm.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: l.drawLeaseID()}
+		return command.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: l.drawLeaseID()}
 	case 5:
-		return fsm.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: l.drawLeaseID()}
+		return command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: l.drawLeaseID()}
 	case 6, 7, 8, 9:
-		return fsm.KindPut, l.drawPut()
+		return command.KindPut, l.drawPut()
 	}
-	return fsm.KindTxn, l.drawTxn()
+	return command.KindTxn, l.drawTxn()
 }
 
 // applyUnusualEncoding applies a request with an altered byte, with repeated fields, or with two operations in one RequestOp.
@@ -198,7 +200,7 @@ func (l *logRecorder) applyUnusualEncoding() {
 		encoded = append(encoded, l.encodeRequest(second)...)
 	case variant == 2:
 		operations := slices.Concat(l.encodeRequest(l.drawOperation()), l.encodeRequest(l.drawOperation()))
-		kind, encoded = fsm.KindTxn, protowire.AppendBytes(protowire.AppendTag(nil, txnSuccessField, protowire.BytesType), operations)
+		kind, encoded = command.KindTxn, protowire.AppendBytes(protowire.AppendTag(nil, txnSuccessField, protowire.BytesType), operations)
 	}
 	l.applyEncoded(kind, encoded)
 }
@@ -217,7 +219,7 @@ func (l *logRecorder) applyAuthScenario() {
 			l.applyRequest(l.drawRequest())
 			return
 		}
-		l.applyEncoded(fsm.KindAuthChange, auth.Change{
+		l.applyEncoded(command.KindAuthChange, auth.Change{
 			Operation: operations[l.random.IntN(len(operations))], User: drawName(), Role: drawName(),
 			PasswordHash: l.drawKey(), HasNoPassword: l.drawChance(4), SigningKey: l.drawKey(),
 			Permission: auth.Permission{Type: authpb.Permission_Type(l.random.IntN(3)), Key: l.drawKey(), End: l.drawRangeEnd()},
@@ -229,15 +231,16 @@ func (l *logRecorder) applyMassExpiry() {
 	const leaseCount = 20_000
 	l.beginEntry(0)
 	for _, id := range l.random.Perm(leaseCount) {
-		l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: int64(id + 1), TTL: int64(1 + id%2)})
+		l.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: int64(id + 1), TTL: int64(1 + id%2)})
 		for range id % 3 {
-			l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Append(nil, l.random.Uint32()), Lease: int64(id + 1)})
+			l.applyRequest(command.KindPut, &pb.PutRequest{Key: fmt.Append(nil, l.random.Uint32()),
+				Lease: int64(id + 1)})
 		}
 	}
 	for range 300 {
 		l.beginEntry([]time.Duration{0, 10 * time.Microsecond, time.Millisecond, 40 * time.Millisecond}[l.random.IntN(4)])
-		l.applyRequest(fsm.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: l.random.Int64N(leaseCount)})
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: l.drawKey(), Lease: l.random.Int64N(leaseCount)})
+		l.applyRequest(command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: l.random.Int64N(leaseCount)})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: l.drawKey(), Lease: l.random.Int64N(leaseCount)})
 		l.recordState()
 	}
 }
@@ -245,17 +248,17 @@ func (l *logRecorder) applyMassExpiry() {
 func (l *logRecorder) applyLargeRanges() {
 	const keyCount = 150_000
 	l.beginEntry(0)
-	l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: 1})
+	l.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: 1})
 	for index := range keyCount {
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "k%06d", index), Lease: 1})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "k%06d", index), Lease: 1})
 	}
 	compare := &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{}}
-	l.applyRequest(fsm.KindTxn, &pb.TxnRequest{
+	l.applyRequest(command.KindTxn, &pb.TxnRequest{
 		Compare: slices.Repeat([]*pb.Compare{compare}, 64), Success: []*pb.RequestOp{wrapPut(&pb.PutRequest{Key: []byte("compared")})},
 	})
 	// The rest applies while this delete is pending.
-	l.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: []byte("k01"), RangeEnd: []byte("k05")})
-	l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: []byte("k020000")})
+	l.applyRequest(command.KindDelete, &pb.DeleteRangeRequest{Key: []byte("k01"), RangeEnd: []byte("k05")})
+	l.applyRequest(command.KindPut, &pb.PutRequest{Key: []byte("k020000")})
 	for range 3 {
 		l.beginEntry(time.Second)
 		l.recordState()
@@ -267,10 +270,10 @@ func (l *logRecorder) applyLargeValues() {
 	txn := &pb.TxnRequest{}
 	for index := range 72 {
 		key := fmt.Append(nil, index)
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: key, Value: make([]byte, 1<<20)})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: key, Value: make([]byte, 1<<20)})
 		txn.Success = append(txn.Success, wrapPut(&pb.PutRequest{Key: key, IgnoreValue: true}))
 	}
-	l.applyRequest(fsm.KindTxn, txn)
+	l.applyRequest(command.KindTxn, txn)
 	l.recordState()
 }
 
@@ -292,16 +295,16 @@ func (l *logRecorder) applyQuotaScenario() {
 			}
 			txn.Success = append(txn.Success, operation)
 		}
-		l.applyRequest(fsm.KindTxn, txn)
+		l.applyRequest(command.KindTxn, txn)
 	})
 	setQuota("r", 1<<20)
 	for index := range 30_000 {
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r%05d", index)})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r%05d", index)})
 	}
-	l.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: []byte("r01"), RangeEnd: []byte("r04")})
+	l.applyRequest(command.KindDelete, &pb.DeleteRangeRequest{Key: []byte("r01"), RangeEnd: []byte("r04")})
 	for index := range 40 {
 		l.beginEntry(time.Millisecond)
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r9%04d", index)})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r9%04d", index)})
 		l.recordState()
 	}
 }
@@ -312,14 +315,14 @@ func (l *logRecorder) applyFullLeases() {
 	l.beginEntry(0)
 	for id := int64(1); id <= 3*fullLeaseCount; id++ {
 		l.beginEntry(time.Millisecond)
-		l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: id, TTL: 2})
-		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Append(nil, id), Lease: id})
+		l.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: id, TTL: 2})
+		l.applyRequest(command.KindPut, &pb.PutRequest{Key: fmt.Append(nil, id), Lease: id})
 		for first := 0; id <= fullLeaseCount && first < fsm.MaxLeaseKeyCount+putsPerTxn; first += putsPerTxn {
 			txn := &pb.TxnRequest{}
 			for index := range putsPerTxn {
 				txn.Success = append(txn.Success, wrapPut(&pb.PutRequest{Key: fmt.Appendf(nil, "%d/k%d", id, first+index), Lease: id}))
 			}
-			l.applyEncoded(fsm.KindEstimatedWrite, slices.Concat(protowire.AppendVarint([]byte{byte(fsm.KindTxn)}, uint64(fsm.MaxWriteCost)), l.encodeRequest(txn)))
+			l.applyEncoded(command.KindEstimatedWrite, slices.Concat(protowire.AppendVarint([]byte{byte(command.KindTxn)}, uint64(fsm.MaxWriteCost)), l.encodeRequest(txn)))
 		}
 	}
 	l.beginEntry(3 * time.Second)
@@ -335,11 +338,11 @@ func (l *logRecorder) applyContenderScenario() {
 		key := fmt.Appendf(nil, "%s/%x", l.drawKey(), l.drawLeaseID())
 		switch l.random.IntN(10) {
 		case 0, 1:
-			l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: l.drawLeaseID(), TTL: 5})
+			l.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: l.drawLeaseID(), TTL: 5})
 		case 2:
-			l.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: key, RangeEnd: l.drawRangeEnd()})
+			l.applyRequest(command.KindDelete, &pb.DeleteRangeRequest{Key: key, RangeEnd: l.drawRangeEnd()})
 		default:
-			l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: key, Lease: l.drawLeaseID()})
+			l.applyRequest(command.KindPut, &pb.PutRequest{Key: key, Lease: l.drawLeaseID()})
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/testutil"
@@ -86,12 +87,12 @@ func (l *logRecorder) encodeRequest(request proto.Message) []byte {
 	return encoded
 }
 
-func (l *logRecorder) applyRequest(kind fsm.Kind, request proto.Message) {
+func (l *logRecorder) applyRequest(kind command.Kind, request proto.Message) {
 	l.applyEncoded(kind, l.encodeRequest(request))
 }
 
-func (l *logRecorder) applyEncoded(kind fsm.Kind, request []byte) {
-	l.applyCommand(fsm.AppendCommand(nil, kind, l.caller, request))
+func (l *logRecorder) applyEncoded(kind command.Kind, request []byte) {
+	l.applyCommand(command.Append(nil, kind, l.caller, request))
 }
 
 func (l *logRecorder) applyCommand(command []byte) (response []byte) {

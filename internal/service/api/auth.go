@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -72,7 +72,8 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	} else if addsData && s.backend.IsOverQuota() && state.GetBytes() > reservedAuthBytes {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
-	result, err := s.backend.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindAuthChange, caller.identity, request))
+	result, err := s.backend.replica.ProposeAndWait(ctx, command.Append(nil, command.KindAuthChange, caller.identity,
+		request))
 	return s.backend.newHeader(result.Revision), convertError(err)
 }
 

@@ -12,27 +12,28 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
-var commandKinds = [...]fsm.Kind{
-	batchrpc.KindRenew:    fsm.KindLeaseRenew,
-	batchrpc.KindRegister: fsm.KindRegisterSession,
-	batchrpc.KindPut:      fsm.KindPut,
-	batchrpc.KindDelete:   fsm.KindDelete,
-	batchrpc.KindTxn:      fsm.KindTxn,
-	batchrpc.KindCompact:  fsm.KindCompact,
-	batchrpc.KindGrant:    fsm.KindLeaseGrant,
-	batchrpc.KindRevoke:   fsm.KindLeaseRevoke,
-	batchrpc.KindNoOp:     fsm.KindRefusal,
+var commandKinds = [...]command.Kind{
+	batchrpc.KindRenew:    command.KindLeaseRenew,
+	batchrpc.KindRegister: command.KindRegisterSession,
+	batchrpc.KindPut:      command.KindPut,
+	batchrpc.KindDelete:   command.KindDelete,
+	batchrpc.KindTxn:      command.KindTxn,
+	batchrpc.KindCompact:  command.KindCompact,
+	batchrpc.KindGrant:    command.KindLeaseGrant,
+	batchrpc.KindRevoke:   command.KindLeaseRevoke,
+	batchrpc.KindNoOp:     command.KindRefusal,
 }
 
-func getCommandKind(kind batchrpc.Kind) fsm.Kind {
+func getCommandKind(kind batchrpc.Kind) command.Kind {
 	if kind > batchrpc.KindNoOp {
-		return fsm.Kind(kind)
+		return command.Kind(kind)
 	}
 	return commandKinds[kind]
 }
@@ -163,7 +164,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 	case c.isNumbered() && err != nil:
 		b.deferCommand(flushQueue, client, replica.PriorityNormal, waiter, 0, c.buildRefusal(err))
 	case c.isNumbered():
-		prefix := write.AppendPrefix(fsm.AppendWriteNumber(make([]byte, 0, 128), c.Number), identity)
+		prefix := write.AppendPrefix(command.AppendWriteNumber(make([]byte, 0, 128), c.Number), identity)
 		b.deferCommand(flushQueue, client, replica.PriorityNormal, waiter, write.Cost, prefix, write.Request)
 	case err != nil:
 		c.failCopy(flushQueue, err)
@@ -221,7 +222,8 @@ func (c *batchedCommand) buildRefusal(err error) []byte {
 	if c.owner.backend.machine.GetVersion() < fsm.Version5 {
 		err = wire.RemoveStatusDetails(err)
 	}
-	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, c.writer, nil), err)
+	return wire.AppendStatus(command.Append(command.AppendWriteNumber(nil, c.Number), command.KindRefusal, c.writer,
+		nil), err)
 }
 
 func (c *batchedCommand) isCanceled() bool {

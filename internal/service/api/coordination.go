@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -21,18 +22,19 @@ import (
 
 // registerCoordination adds the Coordination service, except for Wait, to router.
 func registerCoordination(router *rpc.Router, backend *Backend) {
-	for kind, command := range batchrpc.ListCommands() {
-		router.HandleUnary(command.Method, backend.buildWriteHandler(fsm.Kind(kind)))
-		if command.AddsData {
-			router.RefuseUnderOverload(command.Method, backend.buildRefusalObserver(command.Method))
+	for kind, encodedCommand := range batchrpc.ListCommands() {
+		router.HandleUnary(encodedCommand.Method, backend.buildWriteHandler(command.Kind(kind)))
+		if encodedCommand.AddsData {
+			router.RefuseUnderOverload(encodedCommand.Method, backend.buildRefusalObserver(encodedCommand.Method))
 		}
 	}
-	router.HandleUnary(coordinationpb.Coordination_Renew_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseRenew))
+	router.HandleUnary(coordinationpb.Coordination_Renew_FullMethodName,
+		backend.buildWriteHandler(command.KindLeaseRenew))
 	router.HandleUnary(coordinationpb.Coordination_ListContenders_FullMethodName, backend.handleListContenders)
 }
 
 // checkCommand validates the request of a batchrpc.Command. fsm.ErrUpgradeNotFinalized is final only after a barrier.
-func (b *Backend) checkCommand(kind fsm.Kind, request []byte) (fsm.Write, error) {
+func (b *Backend) checkCommand(kind command.Kind, request []byte) (fsm.Write, error) {
 	write, err := b.machine.PrepareCoordination(kind, request)
 	if err == nil && batchrpc.Kind(kind).GetCommand().AddsData {
 		err = b.checkQuota(request)
@@ -46,7 +48,9 @@ func isVersionRefusal(err error) bool {
 }
 
 // repeatCheckAfterBarrier answers a command that the local cluster version has refused.
-func (b *Backend) repeatCheckAfterBarrier(flushQueue *rpc.FlushQueue, call rpc.Call, kind fsm.Kind, request []byte) {
+func (b *Backend) repeatCheckAfterBarrier(
+	flushQueue *rpc.FlushQueue, call rpc.Call, kind command.Kind, request []byte,
+) {
 	if err := b.admitCall(call); err != nil {
 		call.Fail(flushQueue, err)
 		return
@@ -104,7 +108,7 @@ func (a commandAudit) logResult(result *fsm.Result) {
 
 // beginCommandAudit precedes the proposal of write.
 func (b *Backend) beginCommandAudit(info rpc.CallInfo, connection rpc.CallInfo, write fsm.Write) commandAudit {
-	if write.Kind != fsm.KindBreak {
+	if write.Kind != command.KindBreak {
 		return nil
 	}
 	var request coordinationpb.BreakRequest

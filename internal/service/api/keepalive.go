@@ -7,6 +7,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/keepalive"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -113,7 +114,7 @@ func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID)
-	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), &groupedWaiter{other: proposed}, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
+	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), &groupedWaiter{other: proposed}, s.identity, fsm.Write{Kind: command.KindLeaseRenew, Request: request})
 	s.backend.renewalCount.Add(1)
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/usage"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
@@ -17,10 +18,10 @@ import (
 // RegisterKV adds etcd's KV service, the Coordination service, and the methods that proxies call, to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.KV_Range_FullMethodName, backend.handleRange)
-	router.HandleUnary(pb.KV_Put_FullMethodName, backend.buildWriteHandler(fsm.KindPut))
-	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, backend.buildWriteHandler(fsm.KindDelete))
+	router.HandleUnary(pb.KV_Put_FullMethodName, backend.buildWriteHandler(command.KindPut))
+	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, backend.buildWriteHandler(command.KindDelete))
 	router.HandleUnary(pb.KV_Txn_FullMethodName, backend.handleTxn)
-	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildWriteHandler(fsm.KindCompact))
+	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildWriteHandler(command.KindCompact))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
 	registerProxyService(router, backend)
 	registerCoordination(router, backend)
@@ -106,30 +107,30 @@ func (b *Backend) checkQuota(message []byte) error {
 }
 
 // checkWrite validates the request of a command of the given kind, and returns the form to propose.
-func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (write fsm.Write, err error) {
+func (b *Backend) checkWrite(kind command.Kind, message []byte) (write fsm.Write, err error) {
 	switch write = (fsm.Write{Kind: kind, Request: message}); kind {
-	case fsm.KindPut:
+	case command.KindPut:
 		var request wire.PutRequest
 		if err = cmp.Or(request.Decode(message), b.checkQuota(message)); err == nil {
 			write, err = b.machine.PreparePut(&request, message)
 		}
-	case fsm.KindDelete:
+	case command.KindDelete:
 		var request wire.DeleteRequest
 		if err = request.Decode(message); err == nil {
 			write, err = b.machine.PrepareDelete(&request, message)
 		}
-	case fsm.KindTxn:
+	case command.KindTxn:
 		var summary wire.TxnSummary
 		if write, summary, err = b.checkTxn(message); err == nil && summary.PutCount+summary.DeleteCount == 0 {
 			err = wire.ErrMalformed
 		}
-	case fsm.KindLeaseGrant:
+	case command.KindLeaseGrant:
 		write.Request, err = b.checkGrant(message)
-	case fsm.KindLeaseRevoke:
+	case command.KindLeaseRevoke:
 		write, err = b.machine.PrepareRevoke(message)
-	case fsm.KindCompact:
+	case command.KindCompact:
 		write, err = fsm.PrepareCompaction(message)
-	case fsm.KindLeaseRenew:
+	case command.KindLeaseRenew:
 		_, err = wire.DecodeInt(message, wire.LeaseIDField)
 	default:
 		write, err = b.checkCommand(kind, message)
@@ -137,7 +138,7 @@ func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (write fsm.Write, er
 	return write, cmp.Or(err, checkRequestSize(message))
 }
 
-func (b *Backend) buildWriteHandler(kind fsm.Kind) rpc.UnaryHandler {
+func (b *Backend) buildWriteHandler(kind command.Kind) rpc.UnaryHandler {
 	return func(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
 		switch write, err := b.checkWrite(kind, message); {
 		case err == nil:

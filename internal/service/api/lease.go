@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -16,8 +16,8 @@ func RegisterLease(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.Lease_LeaseTimeToLive_FullMethodName, backend.buildLeaseQueryHandler(readTimeToLive))
 	router.HandleUnary(pb.Lease_LeaseLeases_FullMethodName, backend.buildLeaseQueryHandler(readLeases))
 	router.HandleUnary(wire.ListLeasedKeysMethod, backend.buildLeaseQueryHandler(readLeasedKeys))
-	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseGrant))
-	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseRevoke))
+	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.buildWriteHandler(command.KindLeaseGrant))
+	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildWriteHandler(command.KindLeaseRevoke))
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, newKeepAliveMonitor(backend).acceptStream)
 }
 

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/lockcall"
 	"quorate/internal/wire/lockcallpb"
@@ -27,7 +28,7 @@ func (b *Backend) LeaveLockCalls(ctx context.Context, request *lockcallpb.LeaveR
 	if err := checkRequestSize(message); err != nil {
 		return nil, err
 	}
-	_, err := b.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindLeaveLockCalls, auth.Identity{}, message))
+	_, err := b.replica.ProposeAndWait(ctx, command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, message))
 	return &lockcallpb.LeaveResponse{}, convertError(err)
 }
 

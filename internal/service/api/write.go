@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
 )
@@ -43,7 +44,7 @@ func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fs
 func (b *Backend) proposeWrite(flushQueue *rpc.FlushQueue, call rpc.Call, identity auth.Identity, write fsm.Write) {
 	pending := pendingWritePool.Get().(*pendingWrite)
 	*pending = pendingWrite{backend: b, call: call, audit: b.beginCommandAudit(call, call, write)}
-	if write.Kind == fsm.KindLeaseRenew {
+	if write.Kind == command.KindLeaseRenew {
 		b.renewalCount.Add(1)
 	}
 	b.deferRequest(flushQueue, getClientKey(call), &groupedWaiter{other: pending}, identity, write)

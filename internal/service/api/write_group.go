@@ -8,6 +8,7 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
@@ -55,7 +56,7 @@ var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 // deferRequest is deferCommand for one request. Renewals have priority, so that overload costs no live client its lease.
 func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.ClientKey, waiter *groupedWaiter, identity auth.Identity, write fsm.Write) {
 	priority := replica.PriorityNormal
-	if write.Kind == fsm.KindLeaseRenew {
+	if write.Kind == command.KindLeaseRenew {
 		priority = replica.PriorityHigh
 	}
 	b.deferCommand(flushQueue, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)

@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 )
@@ -149,7 +150,7 @@ func importLeases(transaction *bbolt.Tx, machine *fsm.Machine) error {
 	return visitMessages(transaction, "lease", &leasepb.Lease{}, func(_ []byte, stored *leasepb.Lease) error {
 		grant, err := proto.Marshal(&pb.LeaseGrantRequest{ID: stored.ID, TTL: stored.TTL})
 		var result fsm.Result
-		machine.Apply(fsm.AppendCommand(nil, fsm.KindLeaseGrant, auth.Identity{}, grant), &result)
+		machine.Apply(command.Append(nil, command.KindLeaseGrant, auth.Identity{}, grant), &result)
 		return errors.Join(err, result.Err)
 	})
 }

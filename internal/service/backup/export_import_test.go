@@ -11,14 +11,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 )
 
-func requireApplied(t *testing.T, machine *fsm.Machine, kind fsm.Kind, request proto.Message) {
+func requireApplied(t *testing.T, machine *fsm.Machine, kind command.Kind, request proto.Message) {
 	t.Helper()
 	var result fsm.Result
-	machine.Apply(fsm.AppendCommand(nil, kind, auth.Identity{}, testutil.RequireResult(proto.Marshal(request))(t)), &result)
+	machine.Apply(command.Append(nil, kind, auth.Identity{}, testutil.RequireResult(proto.Marshal(request))(t)),
+		&result)
 	testutil.RequireNoError(t, result.Err)
 }
 
@@ -27,7 +29,7 @@ func newMachineWithLeases(t *testing.T, leaseCount int64) *fsm.Machine {
 	machine := fsm.New()
 	machine.RaiseVersion(fsm.NewestVersion)
 	for index := range leaseCount {
-		requireApplied(t, machine, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: index + 1, TTL: 10})
+		requireApplied(t, machine, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: index + 1, TTL: 10})
 	}
 	return machine
 }
@@ -52,7 +54,7 @@ func TestExportAndImportKeepMovedContender(t *testing.T) {
 	leaseIDsByKey := map[string][]int64{"lock/a": {10, 1}, "lock/11": {11, 1, 2}, "lock/c": {12, 0}, "lock/d": {13, 1, 13}, "lock/e": {1, 2}}
 	for key, leaseIDs := range leaseIDsByKey {
 		for _, leaseID := range leaseIDs {
-			requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte(key), Value: []byte("value"), Lease: leaseID})
+			requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte(key), Value: []byte("value"), Lease: leaseID})
 		}
 	}
 	describeKey := func(machine *fsm.Machine, key string) string {
@@ -73,9 +75,9 @@ func TestExportAndImportKeepContenderThatMovedBeforeVersion4(t *testing.T) {
 	source := fsm.New()
 	source.RaiseVersion(fsm.Version3)
 	for _, leaseID := range []int64{1, 2} {
-		requireApplied(t, source, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
-		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock/1"), Lease: leaseID})
-		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock/3"), Lease: leaseID})
+		requireApplied(t, source, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
+		requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte("lock/1"), Lease: leaseID})
+		requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte("lock/3"), Lease: leaseID})
 	}
 	imported := exportAndImport(t, source)
 	for key, expected := range map[string]bool{"lock/1": true, "lock/3": false} {
@@ -91,9 +93,9 @@ func TestImportedSmallLeaseExpiresBeforeLargeLeases(t *testing.T) {
 	const largeLeaseCount, keyCount = 4, 28_000
 	source := newMachineWithLeases(t, largeLeaseCount+1)
 	for index := range int64(keyCount) {
-		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: fmt.Append(nil, "data", index), Lease: 1 + index%largeLeaseCount})
+		requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: fmt.Append(nil, "data", index), Lease: 1 + index%largeLeaseCount})
 	}
-	requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte("lock"), Lease: largeLeaseCount + 1})
+	requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte("lock"), Lease: largeLeaseCount + 1})
 	imported := exportAndImport(t, source)
 	imported.BeginEntry(2, 1, 11*time.Second)
 	if _, isFound, _ := imported.GetStore().GetLatest([]byte("lock")); isFound {

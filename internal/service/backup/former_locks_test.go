@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 )
 
@@ -18,8 +18,8 @@ func TestRestoreDelayFollowsHolderTTLWithinBounds(t *testing.T) {
 	delaysByTTL := map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 3600: 5 * time.Minute}
 	for ttlSeconds, expected := range delaysByTTL {
 		machine := newMachineWithLeases(t, 0)
-		requireApplied(t, machine, fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
-		requireApplied(t, machine, fsm.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
+		requireApplied(t, machine, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
+		requireApplied(t, machine, command.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
 		delay := ChooseRestoreDelay(machine)
 		if delay != expected {
 			t.Errorf("the delay for TTL %d is %v, expected %v", ttlSeconds, delay, expected)
@@ -34,7 +34,7 @@ func TestExportEndsLocksAndReplacesLeaseIDs(t *testing.T) {
 	t.Parallel()
 	source := newMachineWithLeases(t, 1)
 	for _, key := range []string{"job/1", "try-lock"} {
-		requireApplied(t, source, fsm.KindPut, &pb.PutRequest{Key: []byte(key), Lease: 1})
+		requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte(key), Lease: 1})
 	}
 	// A start of etcd would create the buckets of users and roles.
 	users, roles := map[string]*auth.User{"user": {Name: "user"}}, map[string]*auth.Role{"role": {Name: "role"}}

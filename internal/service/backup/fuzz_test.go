@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/testutil"
@@ -15,7 +16,7 @@ import (
 // FuzzLoadFile requires that only the intact file loads.
 func FuzzLoadFile(f *testing.F) {
 	saved := fsm.New()
-	saved.Apply(fsm.AppendCommand(nil, fsm.KindPut, auth.Identity{}, []byte("\x0a\x03key\x12\x05value")), nil)
+	saved.Apply(command.Append(nil, command.KindPut, auth.Identity{}, []byte("\x0a\x03key\x12\x05value")), nil)
 	var intact bytes.Buffer
 	testutil.RequireNoError(f, snapshot.Write(&intact, &snapshot.Snapshot{Image: saved.Capture().BuildImage()}))
 	f.Add(uint16(0), []byte{}, uint16(0))

@@ -1,6 +1,9 @@
 package fsm
 
-import "quorate/api/coordinationpb"
+import (
+	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
+)
 
 // BreakObserver is told of a Break that found its holder, and for whose result no local client waits.
 // It must not block.
@@ -16,9 +19,9 @@ type breakReporter struct {
 // ObserveBreaks is ObserveLargeDeletes for Break.
 func (m *Machine) ObserveBreaks(observer BreakObserver) { m.breakObserver = observer }
 
-func (m *Machine) reportBreak(c *command, hasReceiver bool) {
+func (m *Machine) reportBreak(c *command.Decoded, hasReceiver bool) {
 	if !hasReceiver && m.breakObserver != nil {
-		m.breakObserver(string(c.name), m.store.GetRevision(), m.appliedBreak)
+		m.breakObserver(string(c.Name), m.store.GetRevision(), m.appliedBreak)
 	}
 	m.appliedBreak = nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/slotindex"
 )
 
@@ -32,21 +33,21 @@ type callerTable struct {
 
 func hashUserName(name []byte) uint64 { return xxh3.Hash(name) | 1 }
 
-func (t *callerTable) isCallerAt(slot uint32, c *command) bool {
+func (t *callerTable) isCallerAt(slot uint32, c *command.Decoded) bool {
 	if int(slot) >= len(t.callers) {
 		return false
 	}
 	switch found := &t.callers[slot]; {
-	case int(found.nameLength) != len(c.name) || !found.credentialBound.AdmitsCredential(c.credentialVersion):
+	case int(found.nameLength) != len(c.Name) || !found.credentialBound.AdmitsCredential(c.CredentialVersion):
 		return false
-	case len(c.name) <= len(found.namePrefix):
-		return bytes.Equal(found.namePrefix[:len(c.name)], c.name)
+	case len(c.Name) <= len(found.namePrefix):
+		return bytes.Equal(found.namePrefix[:len(c.Name)], c.Name)
 	}
-	return t.names[slot] == string(c.name)
+	return t.names[slot] == string(c.Name)
 }
 
 // resolveCaller is state.ResolveUser. It also returns an ID that no other user or auth state has had, or 0.
-func (t *callerTable) resolveCaller(state *auth.State, c *command) (_ auth.Access, id uint32, _ error) {
+func (t *callerTable) resolveCaller(state *auth.State, c *command.Decoded) (_ auth.Access, id uint32, _ error) {
 	if state != t.state {
 		*t = callerTable{state: state, slots: slotindex.New(), usedIDCount: t.usedIDCount + uint64(len(t.callers))}
 	}
@@ -54,11 +55,11 @@ func (t *callerTable) resolveCaller(state *auth.State, c *command) (_ auth.Acces
 		user, _ := state.ResolveUser(auth.Identity{})
 		return user.Access, 0, nil
 	}
-	slot := c.callerSlotHint
+	slot := c.CallerSlotHint
 	if !t.isCallerAt(slot, c) {
 		var isFound bool
-		if slot, isFound = t.slots.Find(hashUserName(c.name)); !t.isCallerAt(slot, c) {
-			user, err := state.ResolveUser(c.getIdentity())
+		if slot, isFound = t.slots.Find(hashUserName(c.Name)); !t.isCallerAt(slot, c) {
+			user, err := state.ResolveUser(c.GetIdentity())
 			if err != nil {
 				return auth.Access{}, 0, err
 			}
@@ -83,25 +84,25 @@ func (t *callerTable) addCaller(user *auth.User) (slot uint32) {
 }
 
 // prefetchIndex stores the hash of each command's name in nameHashes, and adds what prefetchCallers will read to burst.
-func (t *callerTable) prefetchIndex(burst *cacheline.Burst, commands []command, nameHashes []uint64) {
+func (t *callerTable) prefetchIndex(burst *cacheline.Burst, commands []command.Decoded, nameHashes []uint64) {
 	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
-		nameHashes[index] = hashUserName(commands[index].name)
+		nameHashes[index] = hashUserName(commands[index].Name)
 		t.slots.Prefetch(burst, nameHashes[index])
 	}
 }
 
 // prefetchCallers sets each command's callerSlotHint, and adds that caller to burst.
-func (t *callerTable) prefetchCallers(burst *cacheline.Burst, commands []command, nameHashes []uint64) {
+func (t *callerTable) prefetchCallers(burst *cacheline.Burst, commands []command.Decoded, nameHashes []uint64) {
 	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
 		slot, _ := t.slots.Find(nameHashes[index])
-		commands[index].callerSlotHint = slot
+		commands[index].CallerSlotHint = slot
 		cacheline.AddValue(burst, &t.callers[slot])
 	}
 }
 
 // prefetchRanges follows prefetchCallers, and starts to load the permissions.
-func (t *callerTable) prefetchRanges(commands []*command) {
+func (t *callerTable) prefetchRanges(commands []*command.Decoded) {
 	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
-		t.callers[commands[index].callerSlotHint].access.PrefetchRanges()
+		t.callers[commands[index].CallerSlotHint].access.PrefetchRanges()
 	}
 }

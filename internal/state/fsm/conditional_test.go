@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -71,16 +72,16 @@ func TestConditionalWriteAppliesLikeItsTransaction(t *testing.T) {
 			message[random.IntN(len(message))] ^= 1 << random.IntN(8)
 		}
 		prepared.caller = auth.Identity{Name: []string{"alice", auth.RootName}[random.IntN(2)]}
-		command := prepared.prepareEncodedTxn(message)
-		if command == nil {
+		encodedCommand := prepared.prepareEncodedTxn(message)
+		if encodedCommand == nil {
 			continue
 		}
-		if Kind(command[0]) == KindConditionalWrite {
+		if command.Kind(encodedCommand[0]) == command.KindConditionalWrite {
 			conditionalCount++
 		}
 		var expected, actual Result
-		plain.Apply(AppendCommand(nil, KindTxn, prepared.caller, message), &expected)
-		prepared.Apply(command, &actual)
+		plain.Apply(command.Append(nil, command.KindTxn, prepared.caller, message), &expected)
+		prepared.Apply(encodedCommand, &actual)
 		if !bytes.Equal(actual.Response, expected.Response) || !errors.Is(actual.Err, expected.Err) || prepared.GetHash() != plain.GetHash() {
 			t.Fatalf("transaction %x gave %+v and hash %x, expected %+v and %x", message, actual, prepared.GetHash(), expected, plain.GetHash())
 		}

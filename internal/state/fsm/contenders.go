@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -83,5 +84,5 @@ func isPutOrRead(request *wire.TxnRequest) bool {
 		return false
 	}
 	key := request.Compares[0].Key
-	return request.Success[0].Kind == wire.OperationPut && bytes.Equal(request.Success[0].Put.Key, key) && isPlainRead(&request.Failure[0], key)
+	return request.Success[0].Kind == wire.OperationPut && bytes.Equal(request.Success[0].Put.Key, key) && command.IsPlainRead(&request.Failure[0], key)
 }

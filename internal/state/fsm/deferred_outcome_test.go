@@ -11,13 +11,14 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
 
-func applyInNextEntry(m *Machine, prefix []byte, kind Kind, request []byte) (result Result) {
+func applyInNextEntry(m *Machine, prefix []byte, kind command.Kind, request []byte) (result Result) {
 	m.BeginEntry(1, 1, 0)
-	m.Apply(AppendCommand(prefix, kind, auth.Identity{}, request), &result)
+	m.Apply(command.Append(prefix, kind, auth.Identity{}, request), &result)
 	return result
 }
 
@@ -26,9 +27,9 @@ func newMachineWithDeferredTxn(t testing.TB) (*Machine, func(*Machine) Result) {
 	m := New()
 	m.RaiseVersion(Version3)
 	encodeMessage := func(message proto.Message) []byte { return testutil.RequireResult(proto.Marshal(message))(t) }
-	applyInNextEntry(m, nil, KindRegisterSession, (&wire.Registration{Secret: 7}).Encode())
+	applyInNextEntry(m, nil, command.KindRegisterSession, (&wire.Registration{Secret: 7}).Encode())
 	for index := range 100 {
-		applyInNextEntry(m, nil, KindPut, encodeMessage(&pb.PutRequest{Key: fmt.Append(nil, "a", index)}))
+		applyInNextEntry(m, nil, command.KindPut, encodeMessage(&pb.PutRequest{Key: fmt.Append(nil, "a", index)}))
 	}
 	newest := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
 		Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortOrder: pb.RangeRequest_DESCEND, SortTarget: pb.RangeRequest_CREATE,
@@ -38,8 +39,9 @@ func newMachineWithDeferredTxn(t testing.TB) (*Machine, func(*Machine) Result) {
 	}
 	txn := encodeMessage(&pb.TxnRequest{Success: []*pb.RequestOp{newest, buildPut("ax"), newest, buildPut("ay"), newest}})
 	return m, func(m *Machine) Result {
-		defer applyInNextEntry(m, nil, KindPut, encodeMessage(&pb.PutRequest{Key: []byte("az")}))
-		return applyInNextEntry(m, AppendWriteNumber(nil, wire.WriteNumber{SessionID: 1, Secret: 7}), KindTxn, txn)
+		defer applyInNextEntry(m, nil, command.KindPut, encodeMessage(&pb.PutRequest{Key: []byte("az")}))
+		return applyInNextEntry(m, command.AppendWriteNumber(nil, wire.WriteNumber{SessionID: 1, Secret: 7}),
+			command.KindTxn, txn)
 	}
 }
 
@@ -58,7 +60,8 @@ func TestRepeatedWriteRebuildsDeferredResponse(t *testing.T) {
 			t.Errorf("the copy's response is %q, expected %q", actual, expected)
 		}
 	}
-	applyInNextEntry(m, nil, KindCompact, wire.AppendInt(nil, wire.CompactRevisionField, m.GetStore().GetRevision()))
+	applyInNextEntry(m, nil, command.KindCompact, wire.AppendInt(nil, wire.CompactRevisionField,
+		m.GetStore().GetRevision()))
 	if err := applyCopy(m).Err; !errors.Is(err, outcome.ErrResponseLost) {
 		t.Errorf("after a compaction the copy returned %v, expected a lost response", err)
 	}

@@ -1,5 +1,7 @@
 package fsm
 
+import "quorate/internal/state/command"
+
 import "bytes"
 
 // minLargeDeleteKeyCount is above what releasing a lock or finishing a job deletes.
@@ -25,9 +27,9 @@ type LargeDeleteObserver func(userName string, revision int64, summary *DeleteSu
 // ObserveLargeDeletes must precede the first entry. Replayed deletes are reported too, because a crash may have preceded their first report.
 func (m *Machine) ObserveLargeDeletes(observer LargeDeleteObserver) { m.largeDeleteObserver = observer }
 
-func (m *Machine) reportLargeDelete(c *command) {
+func (m *Machine) reportLargeDelete(c *command.Decoded) {
 	if m.largeDeleteObserver != nil {
-		m.largeDeleteObserver(string(c.name), m.store.GetRevision(), &m.executor.deletions)
+		m.largeDeleteObserver(string(c.Name), m.store.GetRevision(), &m.executor.deletions)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
@@ -87,12 +88,12 @@ func compareReplicas(t *testing.T, random *rand.Rand) {
 		if random.IntN(60) == 0 {
 			logTime += 2 * time.Second
 		}
-		command := commandGenerator{random, slow}.drawCommand()
+		encodedCommand := commandGenerator{random, slow}.drawCommand()
 		if owner := slow.sessions.FindSession(number); index == finalizeIndex {
-			command = BuildVersionCommand(Version4)
+			encodedCommand = BuildVersionCommand(Version4)
 		} else if owner != nil && random.IntN(2) == 0 {
 			number.Sequence = owner.GetNextSequence()
-			command = append(AppendWriteNumber(nil, number), command...)
+			encodedCommand = append(command.AppendWriteNumber(nil, number), encodedCommand...)
 		}
 		slow.BeginEntry(index, 1, logTime)
 		restarting.BeginEntry(index, 1, logTime)
@@ -102,9 +103,9 @@ func compareReplicas(t *testing.T, random *rand.Rand) {
 			restarting.putKeys(prefix, keyCount, leaseID)
 		}
 		var result Result
-		slow.Apply(command, &result)
+		slow.Apply(encodedCommand, &result)
 		result.Deferred.Close()
-		if restarting.Apply(command, nil); index%50 == 0 {
+		if restarting.Apply(encodedCommand, nil); index%50 == 0 {
 			slow.WithdrawWaiters(1)
 			restarting.WithdrawWaiters(1)
 		}

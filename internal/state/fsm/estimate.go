@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -18,17 +19,17 @@ const (
 
 // Write is a validated request in the form in which it is proposed.
 type Write struct {
-	Kind    Kind
+	Kind    command.Kind
 	Request []byte
 	// Cost is an estimate from the local state. The proposer uses it to bound the work that waits for apply.
 	Cost      Cost
-	condition condition
+	condition command.Condition
 }
 
 // AppendPrefix appends the part of the write's command that precedes Request.
 func (w Write) AppendPrefix(buffer []byte, identity auth.Identity) []byte {
-	if buffer = AppendCommand(buffer, w.Kind, identity, nil); w.Kind == KindConditionalWrite {
-		return appendCondition(buffer, w.condition)
+	if buffer = command.Append(buffer, w.Kind, identity, nil); w.Kind == command.KindConditionalWrite {
+		return command.AppendCondition(buffer, w.condition)
 	}
 	return buffer
 }
@@ -45,19 +46,19 @@ type estimator struct {
 // PreparePut returns the Write for request, whose encoding is message. Any goroutine may call the Prepare methods.
 func (m *Machine) PreparePut(request *wire.PutRequest, message []byte) (Write, error) {
 	if !request.IgnoresValue {
-		return Write{Kind: KindPut, Request: message, Cost: operationCost}, nil
+		return Write{Kind: command.KindPut, Request: message, Cost: operationCost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{Kind: KindPut, Request: message, Cost: e.estimatePut(request)})
+	return m.finishEstimate(e, Write{Kind: command.KindPut, Request: message, Cost: e.estimatePut(request)})
 }
 
 // PrepareDelete is PreparePut for a DeleteRangeRequest.
 func (m *Machine) PrepareDelete(request *wire.DeleteRequest, message []byte) (Write, error) {
 	if len(request.End) == 0 {
-		return Write{Kind: KindDelete, Request: message, Cost: operationCost}, nil
+		return Write{Kind: command.KindDelete, Request: message, Cost: operationCost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{Kind: KindDelete, Request: message, Cost: e.estimateDelete(request)})
+	return m.finishEstimate(e, Write{Kind: command.KindDelete, Request: message, Cost: e.estimateDelete(request)})
 }
 
 // PrepareTxn is PreparePut for a TxnRequest.
@@ -67,13 +68,13 @@ func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, e
 		if request.ElementCount > 2*wire.MaxTxnOperations && m.store.HasPendingDeletion() {
 			cost *= hiddenKeyCostFactor
 		}
-		if split, operation := splitConditionalWrite(request, message); split.kind != 0 {
-			return Write{Kind: KindConditionalWrite, Request: operation, Cost: cost, condition: split}, nil
+		if split, operation := command.SplitConditionalWrite(request, message); split.Kind != 0 {
+			return Write{Kind: command.KindConditionalWrite, Request: operation, Cost: cost, condition: split}, nil
 		}
-		return Write{Kind: KindTxn, Request: message, Cost: cost}, nil
+		return Write{Kind: command.KindTxn, Request: message, Cost: cost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{Kind: KindTxn, Request: message, Cost: e.estimateTxn(request)})
+	return m.finishEstimate(e, Write{Kind: command.KindTxn, Request: message, Cost: e.estimateTxn(request)})
 }
 
 // PrepareRevoke is PreparePut for a LeaseRevokeRequest.
@@ -81,13 +82,13 @@ func (m *Machine) PrepareRevoke(message []byte) (Write, error) {
 	id, err := wire.DecodeInt(message, wire.LeaseIDField)
 	published, _ := m.leaseCosts.Load(id)
 	cost, _ := published.(Cost)
-	return Write{Kind: KindLeaseRevoke, Request: message, Cost: cost + leaseCostResolution/2}, err
+	return Write{Kind: command.KindLeaseRevoke, Request: message, Cost: cost + leaseCostResolution/2}, err
 }
 
 // PrepareCompaction is PreparePut for a CompactionRequest.
 func PrepareCompaction(message []byte) (Write, error) {
 	_, err := wire.DecodeInt(message, wire.CompactRevisionField)
-	return Write{Kind: KindCompact, Request: message, Cost: compactionCost}, err
+	return Write{Kind: command.KindCompact, Request: message, Cost: compactionCost}, err
 }
 
 func (m *Machine) finishEstimate(e *estimator, write Write) (Write, error) {
@@ -98,8 +99,9 @@ func (m *Machine) finishEstimate(e *estimator, write Write) (Write, error) {
 	if write.Cost = min(write.Cost, MaxWriteCost); e.slotCount > maxEstimateSlotCount {
 		write.Cost = MaxWriteCost
 	}
-	if write.Kind != KindDelete {
-		write.Kind, write.Request = KindEstimatedWrite, encodeEstimatedWrite(write.Kind, write.Cost, write.Request)
+	if write.Kind != command.KindDelete {
+		write.Kind, write.Request = command.KindEstimatedWrite,
+			command.EncodeEstimatedWrite(write.Kind, write.Cost, write.Request)
 	}
 	write.Cost += Cost(e.slotCount / slotsPerCost)
 	return write, e.err

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
 )
@@ -157,7 +158,7 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 	if g.sessionCount > 0 {
 		g.writeCount++
 		number := &g.numbers[g.writeCount/g.messageLength%g.sessionCount]
-		buffer = AppendWriteNumber(buffer, *number)
+		buffer = command.AppendWriteNumber(buffer, *number)
 		number.Sequence++
 		number.FirstUnanswered = number.Sequence &^ 15
 	}
@@ -165,7 +166,7 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 }
 
 // applyStep builds every response, like a leader behind proxies.
-func (g *mixGenerator) applyStep(b *testing.B, unpacker *Unpacker) {
+func (g *mixGenerator) applyStep(b *testing.B, unpacker *command.Unpacker) {
 	for range mixStepLength / MaxDecodedCommands {
 		for range MaxDecodedCommands {
 			g.DecodePacked(unpacker)

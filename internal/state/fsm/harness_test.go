@@ -10,6 +10,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -47,36 +48,36 @@ func decodeResponse[Response any, Pointer interface {
 }
 
 func (m *testMachine) buildCommand(request proto.Message) []byte {
-	var kind Kind
+	var kind command.Kind
 	switch request.(type) {
 	case *pb.PutRequest:
-		kind = KindPut
+		kind = command.KindPut
 	case *pb.DeleteRangeRequest:
-		kind = KindDelete
+		kind = command.KindDelete
 	case *pb.TxnRequest:
-		kind = KindTxn
+		kind = command.KindTxn
 	case *pb.CompactionRequest:
-		kind = KindCompact
+		kind = command.KindCompact
 	case *pb.LeaseGrantRequest:
-		kind = KindLeaseGrant
+		kind = command.KindLeaseGrant
 	case *pb.LeaseRevokeRequest:
-		kind = KindLeaseRevoke
+		kind = command.KindLeaseRevoke
 	case *pb.LeaseKeepAliveRequest:
-		kind = KindLeaseRenew
+		kind = command.KindLeaseRenew
 	case *coordinationpb.AcquireRequest:
-		kind = KindAcquire
+		kind = command.KindAcquire
 	case *coordinationpb.ReleaseRequest:
-		kind = KindRelease
+		kind = command.KindRelease
 	case *coordinationpb.ProclaimRequest:
-		kind = KindProclaim
+		kind = command.KindProclaim
 	case *coordinationpb.TransferRequest:
-		kind = KindTransfer
+		kind = command.KindTransfer
 	case *coordinationpb.BreakRequest:
-		kind = KindBreak
+		kind = command.KindBreak
 	case *coordinationpb.RaiseEpochRequest:
-		kind = KindRaiseEpoch
+		kind = command.KindRaiseEpoch
 	}
-	return AppendCommand(nil, kind, m.caller, marshalMessage(m.t, request))
+	return command.Append(nil, kind, m.caller, marshalMessage(m.t, request))
 }
 
 // prepareCommand is buildCommand in the form that a proposer selects.
@@ -133,7 +134,7 @@ func (m *testMachine) changeAuth(changes ...auth.Change) {
 	m.t.Helper()
 	for _, change := range changes {
 		var result Result
-		if m.Apply(AppendCommand(nil, KindAuthChange, auth.Identity{Name: auth.RootName}, change.Encode()), &result); result.Err != nil {
+		if m.Apply(command.Append(nil, command.KindAuthChange, auth.Identity{Name: auth.RootName}, change.Encode()), &result); result.Err != nil {
 			m.t.Fatalf("%s: %v", change.Operation, result.Err)
 		}
 	}
@@ -211,9 +212,9 @@ func (m *testMachine) countAttachedKeys() (keyCount int64) {
 	return keyCount
 }
 
-func packCommands(commands [][]byte) *Unpacker {
-	var packer Packer
-	unpacker := new(Unpacker)
+func packCommands(commands [][]byte) *command.Unpacker {
+	var packer command.Packer
+	unpacker := new(command.Unpacker)
 	for _, data := range commands {
 		unpacker.Remaining = packer.AppendPacked(unpacker.Remaining, data)
 	}

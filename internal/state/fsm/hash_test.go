@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
 )
@@ -27,7 +28,7 @@ func TestStateHashCoversHistoryExtensionsAndOutcomes(t *testing.T) {
 		"the outcome of a numbered write": func(m *testMachine, variant byte) {
 			number := wire.WriteNumber{SessionID: m.sessions.Register(session.Name{}, 1, "", 0), Secret: 1}
 			number.Sequence = m.sessions.FindSession(number).GetNextSequence()
-			m.Apply(AppendCommand(AppendWriteNumber(nil, number), KindRefusal, auth.Identity{}, wire.AppendStatus(nil, status.Error(codes.Code(variant), "refused"))), nil)
+			m.Apply(command.Append(command.AppendWriteNumber(nil, number), command.KindRefusal, auth.Identity{}, wire.AppendStatus(nil, status.Error(codes.Code(variant), "refused"))), nil)
 		},
 	} {
 		computeHash := func(variant byte) uint64 {

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
 	"quorate/internal/state/lease"
 	"quorate/internal/wire"
 )
@@ -31,11 +32,11 @@ func (m *Machine) applyLeaseGrant(request []byte) error {
 }
 
 // findWritableLease returns the lease that c names, which is nil if it does not exist.
-func (m *Machine) findWritableLease(c *command) (*lease.Lease, error) {
-	if c.requestErr != nil {
-		return nil, c.requestErr
+func (m *Machine) findWritableLease(c *command.Decoded) (*lease.Lease, error) {
+	if c.RequestErr != nil {
+		return nil, c.RequestErr
 	}
-	target := m.leases.Find(c.leaseID)
+	target := m.leases.Find(c.LeaseID)
 	if !m.canWriteLease(target) {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
@@ -43,18 +44,18 @@ func (m *Machine) findWritableLease(c *command) (*lease.Lease, error) {
 }
 
 // applyLeaseRenew answers for an unknown lease with TTL 0, as etcd does, and so for an unrenewable one.
-func (m *Machine) applyLeaseRenew(c *command) error {
+func (m *Machine) applyLeaseRenew(c *command.Decoded) error {
 	target, err := m.findWritableLease(c)
 	if err != nil {
 		return err
 	}
 	if !isRenewable(target) {
-		m.appendLeaseResponse(c.leaseID, 0)
+		m.appendLeaseResponse(c.LeaseID, 0)
 		return nil
 	}
 	m.recordHolderLease(target)
 	m.leases.Renew(target, m.GetLogTime())
-	m.appendLeaseResponse(c.leaseID, target.TTLSeconds)
+	m.appendLeaseResponse(c.LeaseID, target.TTLSeconds)
 	if e := &m.executor; e.isResponding {
 		e.response = wire.AppendInt(e.response, coordinationpb.LossRevisionField, m.getLossRevision(target))
 	}
@@ -67,7 +68,7 @@ func (m *Machine) appendLeaseResponse(id, ttlSeconds int64) {
 	}
 }
 
-func (m *Machine) applyLeaseRevoke(c *command) error {
+func (m *Machine) applyLeaseRevoke(c *command.Decoded) error {
 	target, err := m.findWritableLease(c)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -76,14 +77,15 @@ func BenchmarkHandover(b *testing.B) {
 			for index := range shape.nameCount {
 				names = append(names, formatLockKey(index))
 			}
-			var command []byte
+			var encodedCommand []byte
 			var result Result
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				holder := m.locks.FindFirst(names[random.IntN(len(names))])
-				command = appendLockCommand(command[:0], KindRelease, holder.Key, holder.Lease)
-				m.Apply(wire.AppendInt(command, 4, holder.Token), &result)
-				m.Apply(appendLockCommand(command[:0], KindAcquire, holder.GetName(), holder.Lease), &result)
+				encodedCommand = appendLockCommand(encodedCommand[:0], command.KindRelease, holder.Key, holder.Lease)
+				m.Apply(wire.AppendInt(encodedCommand, 4, holder.Token), &result)
+				m.Apply(appendLockCommand(encodedCommand[:0], command.KindAcquire, holder.GetName(), holder.Lease),
+					&result)
 				if result.Err != nil {
 					b.Fatal(result.Err)
 				}
@@ -95,7 +97,7 @@ func BenchmarkHandover(b *testing.B) {
 }
 
 // appendLockCommand appends the fields that Acquire and Release have in common, without an allocation.
-func appendLockCommand(buffer []byte, kind Kind, nameOrKey []byte, leaseID int64) []byte {
+func appendLockCommand(buffer []byte, kind command.Kind, nameOrKey []byte, leaseID int64) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(kind), 0), 1, nameOrKey)
 	return wire.AppendInt(wire.AppendInt(buffer, 2, leaseID), 3, 1)
 }

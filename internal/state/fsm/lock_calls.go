@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/lockcall"
 	"quorate/internal/wire"
@@ -46,7 +47,7 @@ func NewTiedKeyError(key []byte) error {
 		"quorate: one transaction created the key %.256q and another contender of its lock; delete either, or use another lease", key)
 }
 
-func (m *Machine) applyJoin(c *command, request *lockcallpb.JoinRequest) (proto.Message, error) {
+func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest) (proto.Message, error) {
 	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
 	switch {
 	case !isValid:
@@ -71,7 +72,7 @@ func (m *Machine) applyJoin(c *command, request *lockcallpb.JoinRequest) (proto.
 	contender, record := m.findContender(put.Key)
 	var err error
 	if record.Version == 0 {
-		contender, err = m.createContender(&put, coord.Origin{Form: coord.FormServiceCall, User: string(c.name)})
+		contender, err = m.createContender(&put, coord.Origin{Form: coord.FormServiceCall, User: string(c.Name)})
 	} else {
 		put.IgnoresValue = request.KeepsValue
 		contender, err = m.shareCallKey(contender, &record, &put)

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/lockcall"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -37,7 +38,7 @@ func (p *callingProcess) buildJoin(name string, leaseID int64) *lockcallpb.JoinR
 
 func (m *testMachine) applyJoinRequest(request *lockcallpb.JoinRequest) (*lockcallpb.JoinResponse, error) {
 	var result Result
-	m.Apply(AppendCommand(nil, KindJoinLockCall, m.caller, marshalMessage(m.t, request)), &result)
+	m.Apply(command.Append(nil, command.KindJoinLockCall, m.caller, marshalMessage(m.t, request)), &result)
 	return decodeResponse[lockcallpb.JoinResponse](m.t, result.Response), result.Err
 }
 
@@ -61,7 +62,7 @@ func (m *testMachine) joinQueue(p *callingProcess, name string, leaseID int64) u
 func (m *testMachine) applyLeaveRequest(request *lockcallpb.LeaveRequest) {
 	m.t.Helper()
 	var result Result
-	m.Apply(AppendCommand(nil, KindLeaveLockCalls, auth.Identity{}, marshalMessage(m.t, request)), &result)
+	m.Apply(command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, marshalMessage(m.t, request)), &result)
 	if result.Err != nil {
 		m.t.Fatalf("apply %v: %v", request, result.Err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
+	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
@@ -34,18 +35,18 @@ func newFailure(reason coordinationpb.Failure_Reason, message string) error {
 }
 
 // applyCoordination applies a command of the Coordination service.
-func (m *Machine) applyCoordination(c *command) error {
+func (m *Machine) applyCoordination(c *command.Decoded) error {
 	if m.GetVersion() < Version5 {
 		return ErrUpgradeNotFinalized
 	}
 	m.totalCost += contenderCost
-	if c.kind == KindAcquire {
+	if c.Kind == command.KindAcquire {
 		return m.applyAcquire(c)
 	}
-	if c.kind == KindRelease {
+	if c.Kind == command.KindRelease {
 		return m.applyRelease(c)
 	}
-	request, err := decodeCoordination(c.kind, c.request)
+	request, err := decodeCoordination(c.Kind, c.Request)
 	if err != nil {
 		return err
 	}
@@ -148,11 +149,11 @@ func (m *Machine) applyRaiseEpoch(request *coordinationpb.RaiseEpochRequest) (pr
 	return &coordinationpb.RaiseEpochResponse{Epoch: m.raiseEpoch(target, request.Epoch)}, nil
 }
 
-func (m *Machine) applyAcquire(c *command) error {
+func (m *Machine) applyAcquire(c *command.Decoded) error {
 	e := &m.executor
-	request := &c.acquire
-	if c.requestErr != nil {
-		return c.requestErr
+	request := &c.Acquire
+	if c.RequestErr != nil {
+		return c.RequestErr
 	}
 	if !coord.CanUseLock(e.access, request.Name) {
 		return rpctypes.ErrGRPCPermissionDenied
@@ -180,9 +181,9 @@ func (m *Machine) applyAcquire(c *command) error {
 }
 
 // findOrCreateAcquired returns nil if IsOnlyIfFree prevents the creation.
-func (m *Machine) findOrCreateAcquired(c *command) (*coord.Contender, error) {
-	request := &c.acquire
-	existing, record := m.findContender(c.put.Key)
+func (m *Machine) findOrCreateAcquired(c *command.Decoded) (*coord.Contender, error) {
+	request := &c.Acquire
+	existing, record := m.findContender(c.Put.Key)
 	if existing != nil && existing.Form == coord.FormCoordination && existing.Lease == request.Lease {
 		return existing, nil
 	}
@@ -197,11 +198,11 @@ func (m *Machine) findOrCreateAcquired(c *command) (*coord.Contender, error) {
 	if err := m.checkRestoreDelay(); err != nil {
 		return nil, err
 	}
-	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.name), ChecksLoss: request.ChecksLossRevision}
+	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.Name), ChecksLoss: request.ChecksLossRevision}
 	if request.IsOnlyIfFree && !m.isFree(request.Name, &origin) {
 		return nil, nil //nolint:nilnil // The response has no contender.
 	}
-	return m.createContender(&c.put, origin)
+	return m.createContender(&c.Put, origin)
 }
 
 // findMovedAcquired returns a contender of Acquire for name that was moved to leaseID, or nil.
@@ -275,11 +276,11 @@ func (m *Machine) rewriteContender(contender *coord.Contender, request *wire.Put
 	return nil
 }
 
-func (m *Machine) applyRelease(c *command) error {
+func (m *Machine) applyRelease(c *command.Decoded) error {
 	e := &m.executor
-	request := &c.release
-	if c.requestErr != nil {
-		return c.requestErr
+	request := &c.Release
+	if c.RequestErr != nil {
+		return c.RequestErr
 	}
 	if !coord.CanUseQueue(e.access, coord.ParseName(request.Key)) {
 		return rpctypes.ErrGRPCPermissionDenied

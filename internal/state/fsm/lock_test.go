@@ -17,6 +17,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
@@ -375,7 +376,7 @@ func TestStoredOutcomeOfBreakIsRepeatedOnlyForItsUser(t *testing.T) {
 	for _, name := range []string{auth.RootName, "alice", auth.RootName} {
 		var result Result
 		m.caller = auth.Identity{Name: name}
-		m.Apply(append(AppendWriteNumber(nil, number), m.buildCommand(request)...), &result)
+		m.Apply(append(command.AppendWriteNumber(nil, number), m.buildCommand(request)...), &result)
 		value := string(decodeResponse[coordinationpb.BreakResponse](t, result.Response).Holder.GetValue())
 		if name == "alice" {
 			requireEqual(t, "the error for another user", result.Err, outcome.ErrResponseWithheld)
@@ -394,7 +395,7 @@ func TestPrepareCoordinationNamesMissingField(t *testing.T) {
 		"token":     &coordinationpb.BreakRequest{Name: []byte("a")},
 		"new_lease": &coordinationpb.TransferRequest{Key: []byte("a/1"), Lease: 1, Token: 1},
 	} {
-		_, err := m.PrepareCoordination(Kind(m.buildCommand(request)[0]), marshalMessage(t, request))
+		_, err := m.PrepareCoordination(command.Kind(m.buildCommand(request)[0]), marshalMessage(t, request))
 		requireEqual(t, "the code", status.Code(err), codes.InvalidArgument)
 		requireEqual(t, "the message", status.Convert(err).Message(), "quorate: the request has no "+field)
 	}

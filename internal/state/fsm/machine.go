@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/lockcall"
@@ -111,8 +112,8 @@ type Machine struct {
 	totalCost Cost
 
 	// decoded is the part of commands that has not been applied.
-	decoded  []command
-	commands [MaxDecodedCommands]command
+	decoded  []command.Decoded
+	commands [MaxDecodedCommands]command.Decoded
 	burst    cacheline.Burst
 
 	// Scratch space of the command being applied.
@@ -201,16 +202,16 @@ func (m *Machine) Apply(command []byte, result *Result) {
 
 // DecodeCommand adds a command to those that await ApplyDecoded. A series has up to MaxDecodedCommands, which may belong to several
 // entries. It starts once all earlier ones are applied, and their memory must not change until then.
-func (m *Machine) DecodeCommand(data []byte) { m.addCommand().decodeCommand(data) }
+func (m *Machine) DecodeCommand(data []byte) { m.addCommand().Decode(data) }
 
 // DecodePacked is DecodeCommand for the next command of unpacker.
-func (m *Machine) DecodePacked(unpacker *Unpacker) {
-	if unpacker.unpackCommand(m.addCommand()); unpacker.IsMalformed {
+func (m *Machine) DecodePacked(unpacker *command.Unpacker) {
+	if unpacker.UnpackCommand(m.addCommand()); unpacker.IsMalformed {
 		panic("decode packed command: the entry is malformed")
 	}
 }
 
-func (m *Machine) addCommand() *command {
+func (m *Machine) addCommand() *command.Decoded {
 	if len(m.decoded) == 0 {
 		m.decoded = m.commands[:0]
 	}
@@ -233,7 +234,7 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 		for endCost := m.totalCost + maxLockedCost; count > 0 && m.totalCost < endCost; count-- {
 			c := &m.decoded[0]
 			m.executor.deletions.KeyCount = 0
-			if m.decoded = m.decoded[1:]; c.number.SessionID != 0 {
+			if m.decoded = m.decoded[1:]; c.Number.SessionID != 0 {
 				m.applyNumberedWrite(c, result)
 			} else {
 				m.applyCommand(c, result)
@@ -244,13 +245,10 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 			if m.appliedBreak != nil {
 				m.reportBreak(c, receiveResult != nil)
 			}
-			if c.hasUnchargedWork() {
+			if hasUnchargedWork(c) {
 				endCost = 0
 			}
-			if c.encodedBytes > maxDecodedTxnBytes {
-				// The element would retain a large entry until it is used again. An Unpacker may still refer to its buffers.
-				*c = command{txn: c.txn, nameBuffer: c.nameBuffer, keyBuffer: c.keyBuffer}
-			}
+			c.ReleaseMemory()
 			if receiveResult != nil {
 				receiveResult(result)
 			}
@@ -259,7 +257,7 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 	}
 }
 
-func (m *Machine) applyCommand(c *command, result *Result) {
+func (m *Machine) applyCommand(c *command.Decoded, result *Result) {
 	m.executor.beginRequest(result != nil, inlineWriteBudget)
 	m.executor.operationCount, m.executor.deletions.KeyCount = 0, 0
 	err := m.executeCommand(c)
@@ -267,7 +265,7 @@ func (m *Machine) applyCommand(c *command, result *Result) {
 	if len(m.touchedNames) > 0 {
 		m.grantTouchedNames()
 	}
-	m.replayTime += commandTime + time.Duration(c.encodedBytes/bytesPerNanosecond)
+	m.replayTime += commandTime + time.Duration(c.EncodedBytes/bytesPerNanosecond)
 	if result == nil {
 		return
 	}
@@ -282,54 +280,55 @@ func (m *Machine) applyCommand(c *command, result *Result) {
 	}
 }
 
-func (m *Machine) executeCommand(c *command) (err error) {
+func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	switch {
-	case c.isMalformed:
+	case c.IsMalformed:
 		return wire.ErrMalformed
-	case c.kind == KindAutoCompact:
-		return m.applyCompact(c.request)
-	case c.kind == KindRaiseVersion:
-		return m.applyRaiseVersion(c.request)
-	case c.kind == KindLeaveLockCalls:
-		return m.applyLeave(c.request)
-	case c.kind == KindRefusal:
-		return wire.DecodeStatus(c.request)
+	case c.Kind == command.KindAutoCompact:
+		return m.applyCompact(c.Request)
+	case c.Kind == command.KindRaiseVersion:
+		return m.applyRaiseVersion(c.Request)
+	case c.Kind == command.KindLeaveLockCalls:
+		return m.applyLeave(c.Request)
+	case c.Kind == command.KindRefusal:
+		return wire.DecodeStatus(c.Request)
 	}
 	if m.executor.access, m.callerID, err = m.callers.resolveCaller(m.GetAuthState(), c); err != nil {
 		return err
 	}
-	if m.leases.SlotHint = c.leaseSlotHint; c.kind == KindLeaseRenew {
+	if m.leases.SlotHint = c.LeaseSlotHint; c.Kind == command.KindLeaseRenew {
 		return m.applyLeaseRenew(c)
 	}
-	switch m.store.SelectPrefetchedKey(int(c.keyHint)); c.kind {
-	case KindPut, KindTxn, KindAcquire, KindRelease, KindProclaim, KindTransfer, KindBreak, KindRaiseEpoch, KindJoinLockCall:
+	switch m.store.SelectPrefetchedKey(int(c.KeyHint)); c.Kind {
+	case command.KindPut, command.KindTxn, command.KindAcquire, command.KindRelease, command.KindProclaim,
+		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall:
 		return m.applyLimitedWrite(c)
-	case KindDelete:
-		if c.condition.kind != 0 {
+	case command.KindDelete:
+		if c.Condition.Kind != 0 {
 			return m.applyLimitedWrite(c)
 		}
 		return m.applyDelete(c)
-	case KindEstimatedWrite, KindConditionalWrite:
+	case command.KindEstimatedWrite, command.KindConditionalWrite:
 		return wire.ErrMalformed
-	case KindLeaseGrant:
-		return m.applyLeaseGrant(c.request)
-	case KindLeaseRevoke:
+	case command.KindLeaseGrant:
+		return m.applyLeaseGrant(c.Request)
+	case command.KindLeaseRevoke:
 		return m.applyLeaseRevoke(c)
-	case KindExtendToken:
-		return m.applyTokenExtension(c.getIdentity(), c.request)
-	case KindRegisterSession:
-		return m.applyRegistration(string(c.name), c.request)
+	case command.KindExtendToken:
+		return m.applyTokenExtension(c.GetIdentity(), c.Request)
+	case command.KindRegisterSession:
+		return m.applyRegistration(string(c.Name), c.Request)
 	}
 	if !m.executor.access.IsRoot() {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
-	if c.kind == KindCompact {
-		return m.applyCompact(c.request)
+	if c.Kind == command.KindCompact {
+		return m.applyCompact(c.Request)
 	}
-	if c.kind == KindSetQuota {
-		return m.applySetQuota(c.request)
+	if c.Kind == command.KindSetQuota {
+		return m.applySetQuota(c.Request)
 	}
-	return m.applyAuthChange(c.request)
+	return m.applyAuthChange(c.Request)
 }
 
 func (m *Machine) applyCompact(request []byte) error {
@@ -374,7 +373,8 @@ func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
 	if revision == 0 {
 		return nil
 	}
-	return AppendCommand(nil, KindAutoCompact, auth.Identity{}, wire.AppendInt(nil, wire.CompactRevisionField, revision))
+	return command.Append(nil, command.KindAutoCompact, auth.Identity{},
+		wire.AppendInt(nil, wire.CompactRevisionField, revision))
 }
 
 // ReclaimMemory does a bounded amount of memory reclamation and reports whether more is due.

@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 )
 
 func TestRefusedTxnChangesNothing(t *testing.T) {
@@ -216,10 +217,10 @@ func TestReplicasAgree(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 40 {
-		command := newTestMachine(f).buildCommand(generateWrite(random))
-		f.Add(command[0]-1, command[2:])
+		encodedCommand := newTestMachine(f).buildCommand(generateWrite(random))
+		f.Add(encodedCommand[0]-1, encodedCommand[2:])
 	}
-	f.Add(byte(KindAuthChange-1), auth.Change{Operation: auth.AddUser, User: "alice"}.Encode())
+	f.Add(byte(command.KindAuthChange-1), auth.Change{Operation: auth.AddUser, User: "alice"}.Encode())
 	f.Fuzz(func(t *testing.T, kindIndex byte, request []byte) {
 		m := newTestMachine(t)
 		for id := int64(1); id < 4; id++ {
@@ -227,11 +228,11 @@ func FuzzApply(f *testing.F) {
 			m.applyRequest(buildPut(fmt.Sprint(id), id))
 		}
 		var result Result
-		kind, hash := 1+Kind(kindIndex)%KindAuthChange, m.GetHash()
-		if m.Apply(AppendCommand(nil, kind, m.caller, request), &result); result.Err != nil && m.GetHash() != hash {
+		kind, hash := 1+command.Kind(kindIndex)%command.KindAuthChange, m.GetHash()
+		if m.Apply(command.Append(nil, kind, m.caller, request), &result); result.Err != nil && m.GetHash() != hash {
 			t.Fatalf("the state changed although the command failed with %v", result.Err)
 		}
-		if kind == KindTxn {
+		if kind == command.KindTxn {
 			decodeResponse[pb.TxnResponse](t, result.Response)
 		}
 		m.setLogTime(time.Hour)

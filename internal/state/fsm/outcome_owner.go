@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv/outcome"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -13,39 +14,39 @@ const ownedOutcomeMarker = 0xfe
 // appendOutcomeOwner starts the stored outcome of c. From cluster version 4, one with the result of a user's read has the prefix
 //
 //	ownedOutcomeMarker | length, user name
-func (m *Machine) appendOutcomeOwner(buffer []byte, c *command, result *Result) []byte {
-	responseKind := c.kind
-	if c.condition.kind != 0 {
-		responseKind = KindTxn
+func (m *Machine) appendOutcomeOwner(buffer []byte, c *command.Decoded, result *Result) []byte {
+	responseKind := c.Kind
+	if c.Condition.Kind != 0 {
+		responseKind = command.KindTxn
 	}
-	if len(c.name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
+	if len(c.Name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
 		return buffer
 	}
-	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.name)
+	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.Name)
 }
 
 // repeatOutcome answers c, which is a further copy of the write that stored encoded.
-func (m *Machine) repeatOutcome(c *command, encoded []byte) Result {
+func (m *Machine) repeatOutcome(c *command.Decoded, encoded []byte) Result {
 	if len(encoded) == 0 || encoded[0] != ownedOutcomeMarker {
 		return m.decodeOutcome(encoded)
 	}
 	scanner := wire.Scanner{Remaining: encoded[1:]}
 	owner, state := scanner.ReadBytes(), m.GetAuthState()
-	if _, err := state.ResolveUser(c.getIdentity()); state.IsEnabled && (err != nil || string(owner) != string(c.name)) {
+	if _, err := state.ResolveUser(c.GetIdentity()); state.IsEnabled && (err != nil || string(owner) != string(c.Name)) {
 		return Result{Err: outcome.ErrResponseWithheld}
 	}
 	return m.decodeOutcome(scanner.Remaining)
 }
 
 // hasReadResult reports whether the response of a command of kind has a previous value, a range or a contender.
-func hasReadResult(kind Kind, response []byte) bool {
-	if kind == KindAcquire || kind == KindBreak {
+func hasReadResult(kind command.Kind, response []byte) bool {
+	if kind == command.KindAcquire || kind == command.KindBreak {
 		return true
 	}
 	const previousOfPutTag, listTag = 2<<3 | wire.BytesType, 3<<3 | wire.BytesType
 	for reader := wire.NewReader(response); reader.Next(); {
-		if (kind == KindPut && reader.Tag == previousOfPutTag) ||
-			(reader.Tag == listTag && (kind == KindDelete || (kind == KindTxn && hasOperationReadResult(reader.Bytes)))) {
+		if (kind == command.KindPut && reader.Tag == previousOfPutTag) ||
+			(reader.Tag == listTag && (kind == command.KindDelete || (kind == command.KindTxn && hasOperationReadResult(reader.Bytes)))) {
 			return true
 		}
 	}
@@ -58,11 +59,11 @@ func hasOperationReadResult(operation []byte) bool {
 	reader := wire.NewReader(operation)
 	switch reader.Next(); reader.Tag >> 3 {
 	case putField:
-		return hasReadResult(KindPut, reader.Bytes)
+		return hasReadResult(command.KindPut, reader.Bytes)
 	case deleteField:
-		return hasReadResult(KindDelete, reader.Bytes)
+		return hasReadResult(command.KindDelete, reader.Bytes)
 	case txnField:
-		return hasReadResult(KindTxn, reader.Bytes)
+		return hasReadResult(command.KindTxn, reader.Bytes)
 	}
 	return true
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -22,17 +23,17 @@ func buildLockCommands(t testing.TB) [][]byte {
 	acquire, release := buildTxn(&pb.PutRequest{Key: []byte("lock/1"), Value: []byte("v"), Lease: leaseID}), buildTxn(&pb.DeleteRangeRequest{Key: []byte("lock/2")})
 	acquire.Compare, acquire.Failure = []*pb.Compare{{Key: []byte("lock/1"), Target: pb.Compare_CREATE}}, buildTxn(&pb.RangeRequest{Key: []byte("lock/1")}).Success
 	release.Compare = []*pb.Compare{{Key: []byte("lock/2"), Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: 300}}}
-	commands := [][]byte{append(AppendWriteNumber(nil, number), m.prepareCommand(acquire)...)}
+	commands := [][]byte{append(command.AppendWriteNumber(nil, number), m.prepareCommand(acquire)...)}
 	m.caller.Name = "host-22.a"
 	number.Sequence++
-	return append(commands, append(AppendWriteNumber(nil, number), m.prepareCommand(release)...),
+	return append(commands, append(command.AppendWriteNumber(nil, number), m.prepareCommand(release)...),
 		m.buildCommand(&pb.LeaseKeepAliveRequest{ID: leaseID}), m.buildCommand(&pb.PutRequest{Key: []byte("lock/2"), PrevKv: true}))
 }
 
 // The expected bytes are part of the log format.
 func TestPackedCommandsHaveFixedEncoding(t *testing.T) {
-	var packer Packer
-	commands := append(buildLockCommands(t), []byte{byte(KindPut)})
+	var packer command.Packer
+	commands := append(buildLockCommands(t), []byte{byte(command.KindPut)})
 	for index, expected := range []string{
 		"6d" + "05aaaaaaaaaaaaaaaa0902" + "a400" + "0008686f73742d312e61" + "04" + "00066c6f636b2f31" + "0176" + "8877665544332211",
 		"06" + "caac02" + "0b02023232" + "0a0132",
@@ -47,26 +48,26 @@ func TestPackedCommandsHaveFixedEncoding(t *testing.T) {
 }
 
 // describeCommand formats the fields that apply reads.
-func describeCommand(c *command) string {
-	description := fmt.Sprint(c.kind, c.isMalformed)
-	if c.number.SessionID != 0 {
-		description += fmt.Sprint(c.number)
+func describeCommand(c *command.Decoded) string {
+	description := fmt.Sprint(c.Kind, c.IsMalformed)
+	if c.Number.SessionID != 0 {
+		description += fmt.Sprint(c.Number)
 	}
-	if c.isMalformed {
+	if c.IsMalformed {
 		return description
 	}
-	if description += fmt.Sprint(string(c.name), " ", c.credentialVersion, c.estimate); c.condition.kind != 0 {
-		description += fmt.Sprint(c.condition)
+	if description += fmt.Sprint(string(c.Name), " ", c.CredentialVersion, c.Estimate); c.Condition.Kind != 0 {
+		description += fmt.Sprint(c.Condition)
 	}
-	switch c.kind {
-	case KindPut:
-		return description + fmt.Sprint(c.put, c.requestErr)
-	case KindDelete:
-		return description + fmt.Sprint(c.deletion, c.requestErr)
-	case KindLeaseRenew, KindLeaseRevoke:
-		return description + fmt.Sprint(c.leaseID, c.requestErr)
+	switch c.Kind {
+	case command.KindPut:
+		return description + fmt.Sprint(c.Put, c.RequestErr)
+	case command.KindDelete:
+		return description + fmt.Sprint(c.Deletion, c.RequestErr)
+	case command.KindLeaseRenew, command.KindLeaseRevoke:
+		return description + fmt.Sprint(c.LeaseID, c.RequestErr)
 	default:
-		return description + string(c.request)
+		return description + string(c.Request)
 	}
 }
 
@@ -75,31 +76,33 @@ func FuzzPackedCommands(f *testing.F) {
 	f.Add(seeds[0], seeds[1], seeds[2], []byte{})
 	f.Add(seeds[3], []byte{}, seeds[0], packCommands(seeds).Remaining)
 	buildPut := func(text string) []byte {
-		return AppendCommand(nil, KindPut, auth.Identity{Name: text[1:]}, wire.AppendBytes(nil, 1, []byte(text)))
+		return command.Append(nil, command.KindPut, auth.Identity{Name: text[1:]},
+			wire.AppendBytes(nil, 1, []byte(text)))
 	}
-	for _, length := range []int{maxPackedKeyBytes - 1, maxPackedKeyBytes, maxPackedKeyBytes + 1} {
+	for _, length := range []int{command.MaxPackedKeyBytes - 1, command.MaxPackedKeyBytes, command.MaxPackedKeyBytes + 1} {
 		common := strings.Repeat("k", length)
-		f.Add(buildPut(common+"a"), buildPut(common+"b"), buildPut("c"+common), []byte{0, byte(KindPut), 0xff, 0xff, 0})
+		f.Add(buildPut(common+"a"), buildPut(common+"b"), buildPut("c"+common),
+			[]byte{0, byte(command.KindPut), 0xff, 0xff, 0})
 	}
 	f.Fuzz(func(t *testing.T, first, second, third, packed []byte) {
 		defer func() {
 			switch cause := recover().(type) {
-			case nil, unknownKindError:
+			case nil, command.UnknownKindError:
 			default:
 				panic(cause)
 			}
 		}()
-		var actual, expected command
+		var actual, expected command.Decoded
 		commands := [][]byte{first, second, third, first}
 		unpacker := packCommands(commands)
 		for _, data := range commands {
-			expected.decodeCommand(data)
-			if unpacker.unpackCommand(&actual); unpacker.IsMalformed || describeCommand(&actual) != describeCommand(&expected) {
+			expected.Decode(data)
+			if unpacker.UnpackCommand(&actual); unpacker.IsMalformed || describeCommand(&actual) != describeCommand(&expected) {
 				t.Fatalf("unpacked command is %s with isMalformed %t, expected %s", describeCommand(&actual), unpacker.IsMalformed, describeCommand(&expected))
 			}
 		}
 		for unpacker.Remaining = packed; len(unpacker.Remaining) > 0 && !unpacker.IsMalformed; {
-			unpacker.unpackCommand(&actual)
+			unpacker.UnpackCommand(&actual)
 		}
 	})
 }
@@ -111,16 +114,16 @@ func TestPackedCommandsApplyAlikeInBatchesOfAnyLength(t *testing.T) {
 		var commands [][]byte
 		for index := range commandCount {
 			m.caller.Name = fmt.Sprint("host-", index/3)
-			value := make([]byte, min(index%5, 1)*maxDecodedTxnBytes)
+			value := make([]byte, min(index%5, 1)*command.MaxDecodedTxnBytes)
 			commands = append(commands, m.buildCommand(&pb.PutRequest{Key: fmt.Append(nil, "prefix/", index, "/suffix"), Value: value}))
 		}
 		unpacker := packCommands(commands)
 		for batch := range slices.Chunk(commands, batchLength) {
 			for index, data := range batch {
-				var expected command
-				expected.decodeCommand(data)
+				var expected command.Decoded
+				expected.Decode(data)
 				if m.DecodePacked(unpacker); describeCommand(&m.decoded[index]) != describeCommand(&expected) {
-					t.Fatalf("batchLength %d: %q writes %q, expected %q and %q", batchLength, m.decoded[index].name, m.decoded[index].put.Key, expected.name, expected.put.Key)
+					t.Fatalf("batchLength %d: %q writes %q, expected %q and %q", batchLength, m.decoded[index].Name, m.decoded[index].Put.Key, expected.Name, expected.Put.Key)
 				}
 			}
 			m.PrefetchState()

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -8,7 +9,7 @@ import (
 // leaseUse is a lease that a command will access.
 type leaseUse struct {
 	id   int64
-	user *command
+	user *command.Decoded
 }
 
 // PrefetchState starts to load the session, caller, first key and lease of each decoded command, and sets its hints.
@@ -20,18 +21,18 @@ func (m *Machine) PrefetchState() {
 	}
 	var nameHashes [MaxDecodedCommands]uint64
 	keyHashes, sessionIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]uint64, 1, 1+MaxDecodedCommands)
-	writes, leaseUses := make([]*command, 0, MaxDecodedCommands), make([]leaseUse, 0, MaxDecodedCommands)
+	writes, leaseUses := make([]*command.Decoded, 0, MaxDecodedCommands), make([]leaseUse, 0, MaxDecodedCommands)
 	for index := range commands {
 		c := &commands[index]
-		key, leaseID := c.peekRequest()
-		if c.keyHint = uint8(len(keyHashes)); len(key) > 0 {
+		key, leaseID := peekRequest(c)
+		if c.KeyHint = uint8(len(keyHashes)); len(key) > 0 {
 			keyHashes, writes = append(keyHashes, mvcc.HashKey(key)), append(writes, c)
 		}
 		if leaseID != 0 {
 			leaseUses = append(leaseUses, leaseUse{leaseID, c})
 			m.leases.PrefetchIndex(burst, leaseID)
 		}
-		if id := c.number.SessionID; id != sessionIDs[len(sessionIDs)-1] && id != 0 {
+		if id := c.Number.SessionID; id != sessionIDs[len(sessionIDs)-1] && id != 0 {
 			sessionIDs = append(sessionIDs, id)
 		}
 	}
@@ -49,7 +50,7 @@ func (m *Machine) PrefetchState() {
 	m.callers.prefetchRanges(writes)
 	leaseUses = leaseUses[:0]
 	for index, c := range writes {
-		if c.kind == KindPut {
+		if c.Kind == command.KindPut {
 			continue
 		}
 		if leaseID := m.store.GetPrefetchedLease(index); leaseID != 0 {
@@ -63,25 +64,25 @@ func (m *Machine) PrefetchState() {
 
 func (m *Machine) prefetchLeases(uses []leaseUse) {
 	for _, use := range uses {
-		use.user.leaseSlotHint = m.leases.PrefetchLease(&m.burst, use.id)
+		use.user.LeaseSlotHint = m.leases.PrefetchLease(&m.burst, use.id)
 	}
 	m.burst.Prefetch()
 }
 
 // peekRequest returns zero values for what the request lacks.
-func (c *command) peekRequest() (key []byte, leaseID int64) {
-	switch c.kind { //nolint:exhaustive // The other kinds are rare.
-	case KindLeaseRenew, KindLeaseRevoke:
-		return nil, c.leaseID
-	case KindPut, KindAcquire:
-		return c.put.Key, c.put.Lease
-	case KindRelease:
-		return c.release.Key, 0
-	case KindDelete:
-		return c.deletion.Key, 0
-	case KindTxn:
-		if c.isTxnDecoded {
-			return peekOperations(c.txn.Success)
+func peekRequest(c *command.Decoded) (key []byte, leaseID int64) {
+	switch c.Kind { //nolint:exhaustive // The other kinds are rare.
+	case command.KindLeaseRenew, command.KindLeaseRevoke:
+		return nil, c.LeaseID
+	case command.KindPut, command.KindAcquire:
+		return c.Put.Key, c.Put.Lease
+	case command.KindRelease:
+		return c.Release.Key, 0
+	case command.KindDelete:
+		return c.Deletion.Key, 0
+	case command.KindTxn:
+		if c.IsTxnDecoded {
+			return peekOperations(c.Txn.Success)
 		}
 	}
 	return nil, 0

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -53,24 +54,24 @@ func TestBatchesMatchSingleCommandsAcrossAuthAndSessionChanges(t *testing.T) {
 		m.enableAuth()
 		m.changeAuth(auth.Change{Operation: auth.GrantPermission, Role: "jobs", Permission: auth.Permission{Type: authpb.Permission_READWRITE, Key: []byte("0"), End: []byte("8")}})
 	}
-	generateCommand := func() (command []byte) {
+	generateCommand := func() (encodedCommand []byte) {
 		name, number := names[random.IntN(len(names))], wire.WriteNumber{SessionID: 1 + random.Uint64N(20), Secret: random.Uint64N(2)}
 		switch choice := random.IntN(1000); {
 		case choice == 0:
 			return BuildVersionCommand(Version2)
 		case choice < 4:
-			return AppendCommand(nil, KindRegisterSession, auth.Identity{Name: auth.RootName}, binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{byte(choice)}, 16), number.Secret))
+			return command.Append(nil, command.KindRegisterSession, auth.Identity{Name: auth.RootName}, binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{byte(choice)}, 16), number.Secret))
 		case choice < 40:
 			operations := []auth.Operation{auth.AddUser, auth.AddUser, auth.GrantRole, auth.GrantRole, auth.GrantRole, auth.RevokeRole, auth.DeleteUser}
 			change := auth.Change{Operation: operations[choice%len(operations)], User: name, Role: "jobs"}
-			return AppendCommand(nil, KindAuthChange, auth.Identity{Name: auth.RootName}, change.Encode())
+			return command.Append(nil, command.KindAuthChange, auth.Identity{Name: auth.RootName}, change.Encode())
 		}
 		if owner := single.sessions.FindSession(number); owner != nil {
 			number.Sequence = max(owner.GetNextSequence()+random.Uint64N(3), 1) - 1
-			command = AppendWriteNumber(nil, number)
+			encodedCommand = command.AppendWriteNumber(nil, number)
 		}
 		single.caller = auth.Identity{Name: name, CredentialVersion: single.GetAuthState().Version - random.Uint64N(4)}
-		return append(command, single.buildCommand(generateWrite(random))...)
+		return append(encodedCommand, single.buildCommand(generateWrite(random))...)
 	}
 	formatResult := func(result *Result) string {
 		result.Deferred.Close()
@@ -80,9 +81,9 @@ func TestBatchesMatchSingleCommandsAcrossAuthAndSessionChanges(t *testing.T) {
 		var commands [][]byte
 		var expected, actual []string
 		for range 1 + random.IntN(MaxDecodedCommands) {
-			command, result := generateCommand(), new(Result)
-			single.Apply(command, result)
-			commands, expected = append(commands, command), append(expected, formatResult(result))
+			encodedCommand, result := generateCommand(), new(Result)
+			single.Apply(encodedCommand, result)
+			commands, expected = append(commands, encodedCommand), append(expected, formatResult(result))
 		}
 		batching.decodePackedCommands(commands)
 		batching.ApplyDecoded(len(commands), func(result *Result) { actual = append(actual, formatResult(result)) })
@@ -101,7 +102,7 @@ func TestCallerSlotHintOfAnotherUserGrantsNothing(t *testing.T) {
 		m.enableAuth()
 		m.changeAuth(auth.Change{Operation: auth.AddUser, User: prefix + "1"})
 		for _, name := range []string{prefix + "1", prefix + "2", prefix, prefix + "1\x00"} {
-			if _, _, err := m.callers.resolveCaller(m.GetAuthState(), &command{name: []byte(name)}); (err == nil) != (name == prefix+"1") {
+			if _, _, err := m.callers.resolveCaller(m.GetAuthState(), &command.Decoded{Name: []byte(name)}); (err == nil) != (name == prefix+"1") {
 				t.Errorf("resolving %q returned %v, expected success only for %q", name, err, prefix+"1")
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
 	"quorate/internal/wire"
@@ -24,7 +25,7 @@ const (
 
 // BuildQuotaCommand returns the command that sets limit. It needs Version3.
 func BuildQuotaCommand(identity auth.Identity, limit quota.Limit) []byte {
-	return AppendCommand(nil, KindSetQuota, identity, append(binary.AppendUvarint(nil, uint64(limit.LimitBytes)), limit.Prefix...))
+	return command.Append(nil, command.KindSetQuota, identity, append(binary.AppendUvarint(nil, uint64(limit.LimitBytes)), limit.Prefix...))
 }
 
 func (m *Machine) applySetQuota(request []byte) error {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv/outcome"
+	"quorate/internal/state/command"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
 )
@@ -19,26 +20,13 @@ var (
 
 var errOutcomeDropped = status.Error(codes.Unavailable, "quorate: the outcome of the request is unknown: its session exceeded the limit of stored outcomes")
 
-// AppendWriteNumber starts a KindNumberedWrite. The caller then appends the command that it executes.
-func AppendWriteNumber(buffer []byte, number wire.WriteNumber) []byte {
-	return wire.AppendWriteNumber(append(buffer, byte(KindNumberedWrite)), number)
-}
-
-// PeekSessionID returns the session of a command that starts with prefix, or 0 if it is not numbered.
-func PeekSessionID(prefix []byte) (id uint64) {
-	if len(prefix) > 0 && Kind(prefix[0]) == KindNumberedWrite {
-		id, _ = binary.Uvarint(prefix[1:])
-	}
-	return id
-}
-
 // GetSessions returns the proxies' sessions. The table stays the same across Restore. Any goroutine may call it.
 func (m *Machine) GetSessions() *session.Table { return m.sessions }
 
 // applyNumberedWrite executes c if its number is its session's next one. Every replica builds the
 // response, because the proxy may request it from any of them. The response has no header.
-func (m *Machine) applyNumberedWrite(c *command, result *Result) {
-	number := c.number
+func (m *Machine) applyNumberedWrite(c *command.Decoded, result *Result) {
+	number := c.Number
 	var outcome Result
 	switch owner := m.sessions.FindSession(number); {
 	case owner == nil || number.FirstUnanswered > owner.GetNextSequence():
@@ -48,7 +36,7 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 		outcome.Err = ErrSequenceGap
 	case number.Sequence < owner.GetNextSequence():
 		outcome = m.repeatOutcome(c, owner.FindOutcome(number.Sequence))
-	case c.kind != KindRefusal && !m.sessions.AdmitWriter(owner, c.name):
+	case c.Kind != command.KindRefusal && !m.sessions.AdmitWriter(owner, c.Name):
 		outcome.Err = ErrUnknownSession
 	default:
 		m.executor.omitsHeader = true

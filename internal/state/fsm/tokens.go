@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -13,7 +14,8 @@ const tokenExtensionBytes = 16
 // BuildTokenExtensionCommand returns the command that makes the token with claims valid for another lifetime. It needs Version2.
 func BuildTokenExtensionCommand(claims auth.Claims, lifetime time.Duration) []byte {
 	request := binary.BigEndian.AppendUint64(nil, uint64(claims.Expiry))
-	return AppendCommand(nil, KindExtendToken, claims.Identity, binary.BigEndian.AppendUint64(request, uint64(lifetime)))
+	return command.Append(nil, command.KindExtendToken, claims.Identity,
+		binary.BigEndian.AppendUint64(request, uint64(lifetime)))
 }
 
 func (m *Machine) applyTokenExtension(caller auth.Identity, request []byte) error {

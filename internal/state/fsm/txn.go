@@ -5,18 +5,19 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
-func (m *Machine) applyTxn(c *command) error {
-	request := &c.txn
-	if !c.isTxnDecoded {
+func (m *Machine) applyTxn(c *command.Decoded) error {
+	request := &c.Txn
+	if !c.IsTxnDecoded {
 		request = &m.txn
 		decode := request.Decode
 		if m.GetVersion() == Version1 {
 			decode = request.DecodeVersion1
 		}
-		if err := decode(c.request); err != nil {
+		if err := decode(c.Request); err != nil {
 			return err
 		}
 	}

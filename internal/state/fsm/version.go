@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (m *Machine) RaiseVersion(version Version) {
 // BuildVersionCommand returns the command that raises the cluster version. Its proposer has
 // authorized the caller, and has every member's promise to support version.
 func BuildVersionCommand(version Version) []byte {
-	return AppendCommand(nil, KindRaiseVersion, auth.Identity{}, binary.AppendUvarint(nil, uint64(version)))
+	return command.Append(nil, command.KindRaiseVersion, auth.Identity{}, binary.AppendUvarint(nil, uint64(version)))
 }
 
 func (m *Machine) applyRaiseVersion(request []byte) error {

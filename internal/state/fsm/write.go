@@ -7,14 +7,15 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
-func (m *Machine) applyPut(c *command) error {
-	if c.requestErr != nil {
-		return c.requestErr
+func (m *Machine) applyPut(c *command.Decoded) error {
+	if c.RequestErr != nil {
+		return c.RequestErr
 	}
-	e, request := &m.executor, &c.put
+	e, request := &m.executor, &c.Put
 	if !e.isPutPermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
@@ -27,11 +28,11 @@ func (m *Machine) applyPut(c *command) error {
 	return err
 }
 
-func (m *Machine) applyDelete(c *command) error {
-	if c.requestErr != nil {
-		return c.requestErr
+func (m *Machine) applyDelete(c *command.Decoded) error {
+	if c.RequestErr != nil {
+		return c.RequestErr
 	}
-	e, request := &m.executor, &c.deletion
+	e, request := &m.executor, &c.Deletion
 	if !e.isDeletePermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}

@@ -1,15 +1,14 @@
 package fsm
 
 import (
-	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/state/command"
 	"quorate/internal/wire"
 )
 
@@ -18,7 +17,7 @@ import (
 type Cost = int64
 
 // MaxWriteCost bounds the time for which one command occupies apply.
-const MaxWriteCost Cost = 1 << 16
+const MaxWriteCost Cost = command.MaxEstimate
 
 const (
 	keyCompareCost Cost = 2
@@ -68,26 +67,9 @@ func getLeaseKeysCost(keyCount, keyBytes int64) Cost {
 	return deletedKeyCost*keyCount + keyBytes/copiedBytesPerCost
 }
 
-// encodeEstimatedWrite returns the request of a KindEstimatedWrite.
-func encodeEstimatedWrite(kind Kind, estimate Cost, request []byte) []byte {
-	return slices.Concat(binary.AppendUvarint([]byte{byte(kind)}, uint64(estimate)), request)
-}
-
-// decodeEstimatedWrite returns a KindPut or KindTxn, or KindEstimatedWrite if data is malformed.
-func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte) {
-	if len(data) == 0 || (Kind(data[0]) != KindPut && Kind(data[0]) != KindTxn) {
-		return KindEstimatedWrite, 0, nil
-	}
-	value, size := binary.Uvarint(data[1:])
-	if size <= 0 || value > uint64(MaxWriteCost) {
-		return KindEstimatedWrite, 0, nil
-	}
-	return Kind(data[0]), Cost(value), data[1+size:]
-}
-
 // applyLimitedWrite applies a put, a transaction, a conditional write or a command of a lock within its cost limit.
-func (m *Machine) applyLimitedWrite(c *command) (err error) {
-	estimate := c.estimate
+func (m *Machine) applyLimitedWrite(c *command.Decoded) (err error) {
+	estimate := c.Estimate
 	e, limit := &m.executor, min(MaxWriteCost, estimate+m.costBuckets.getFreeOverrunCost())
 	if m.GetVersion() == Version1 {
 		estimate, limit = math.MaxInt64, math.MaxInt64
@@ -95,11 +77,11 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	e.remainingCost, e.unusedWriteCost, e.quotaCountCost = limit, limit, 0
 	m.quotas.BeginCommand()
 	switch {
-	case c.condition.kind != 0:
+	case c.Condition.Kind != 0:
 		err = m.applyConditionalWrite(c)
-	case c.kind >= KindAcquire:
+	case c.Kind >= command.KindAcquire:
 		err = m.applyCoordination(c)
-	case c.kind == KindPut:
+	case c.Kind == command.KindPut:
 		err = m.applyPut(c)
 	default:
 		err = m.applyTxn(c)
@@ -140,4 +122,9 @@ func decodeLeakyBuckets(data []byte) (leakyBuckets, error) {
 	expiry, _ := wire.DecodeInt(data, 1)
 	overrun, err := wire.DecodeInt(data, 2)
 	return leakyBuckets{time.Duration(expiry), time.Duration(overrun)}, err
+}
+
+// hasUnchargedWork reports whether c may take long without a Cost.
+func hasUnchargedWork(c *command.Decoded) bool {
+	return c.Kind == command.KindAuthChange || c.Kind == command.KindSetQuota || c.Kind == command.KindCompact || (c.Kind == command.KindDelete && len(c.Deletion.End) > 0)
 }

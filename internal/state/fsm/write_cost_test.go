@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
@@ -55,7 +56,7 @@ func TestWritesAboveTheirEstimateShareOneBudget(t *testing.T) {
 		var result Result
 		appliedCount := -1
 		for ; result.Err == nil && appliedCount <= expectedCount; appliedCount++ {
-			m.Apply(AppendCommand(nil, write.Kind, m.caller, write.Request), &result)
+			m.Apply(command.Append(nil, write.Kind, m.caller, write.Request), &result)
 		}
 		if appliedCount != expectedCount || !errors.Is(result.Err, rpctypes.ErrGRPCRequestTooManyRequests) {
 			t.Fatalf("%d copies were applied before error %v, expected %d before too many requests", appliedCount, result.Err, expectedCount)

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	pb "quorate/api/coordinationpb"
-	"quorate/internal/state/fsm"
+	"quorate/internal/state/command"
 	"quorate/internal/wire/lockcallpb"
 )
 
@@ -24,16 +24,17 @@ type Command struct {
 	IsFenced bool
 }
 
-// commands is indexed by fsm.Kind, which is also a command's Kind. So that must be above KindNoOp and below KindLimit.
+// commands is indexed by command.Kind, which is also a command's Kind.
+// So that must be above KindNoOp and below KindLimit.
 var commands = [KindLimit]*Command{
-	fsm.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, IsFenced: true},
-	fsm.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, IsFenced: true},
-	fsm.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, IsFenced: true},
-	fsm.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
-	fsm.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
-	fsm.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
+	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, IsFenced: true},
+	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, IsFenced: true},
+	command.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, IsFenced: true},
+	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
+	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
+	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
 
-	fsm.KindJoinLockCall: {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
+	command.KindJoinLockCall: {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
 }
 
 // ErrOldUpstream refuses a call of the Coordination service that would have to pass a process of release 0.4.

@@ -42,7 +42,7 @@ const (
 // Kind is the type of a request. Each comment names the encoding of the body.
 type Kind byte
 
-// The kinds from KindPut on are writes. Those above KindNoOp are the fsm.Kind of a Command.
+// The kinds from KindPut on are writes. Those above KindNoOp are the command.Kind of a Command.
 const (
 	kindCaller   Kind = iota
 	KindRange         // etcdserverpb.RangeRequest

@@ -1,4 +1,4 @@
-package fsm
+package command
 
 import (
 	"bytes"
@@ -42,8 +42,9 @@ const (
 	readsOnFailureFlag = 0x20
 )
 
-// A longer name makes a command verbatim, and a longer key keeps its request.
-const maxPackedKeyBytes = math.MaxUint8
+// MaxPackedKeyBytes limits the packed fields. A longer name makes a command verbatim,
+// and a longer key keeps its request.
+const MaxPackedKeyBytes = math.MaxUint8
 
 // previousFields holds the latest value of each field that a packed command may refer to.
 type previousFields struct {
@@ -55,14 +56,14 @@ type previousFields struct {
 // Packer packs the commands of one entry. The zero value starts an entry.
 type Packer struct {
 	previous previousFields
-	decoded  command
+	decoded  Decoded
 }
 
 // AppendPacked appends the packed form of the command in data, which must not change while p is in use.
 func (p *Packer) AppendPacked(buffer, data []byte) []byte {
 	c, offset := &p.decoded, len(buffer)
 	c.decodeHeader(data)
-	if c.isMalformed || len(c.name) > maxPackedKeyBytes || c.estimate != MaxWriteCost || (c.condition.kind != 0 && (c.condition.target > 7 || c.condition.result > 3)) {
+	if c.IsMalformed || len(c.Name) > MaxPackedKeyBytes || c.Estimate != MaxEstimate || (c.Condition.Kind != 0 && (c.Condition.Target > 7 || c.Condition.Result > 3)) {
 		return protowire.AppendBytes(append(buffer, isVerbatimFlag), data)
 	}
 	buffer, headerFlags := p.appendHeader(append(buffer, 0), c)
@@ -71,55 +72,55 @@ func (p *Packer) AppendPacked(buffer, data []byte) []byte {
 	return buffer
 }
 
-func (p *Packer) appendHeader(buffer []byte, c *command) (_ []byte, flags byte) {
+func (p *Packer) appendHeader(buffer []byte, c *Decoded) (_ []byte, flags byte) {
 	previous := &p.previous
-	if c.number.SessionID != 0 {
-		if previous.number.Sequence++; c.number == previous.number {
+	if c.Number.SessionID != 0 {
+		if previous.number.Sequence++; c.Number == previous.number {
 			flags = hasNextNumberFlag
 		} else {
-			buffer, flags, previous.number = wire.AppendWriteNumber(buffer, c.number), hasNumberFlag, c.number
+			buffer, flags, previous.number = wire.AppendWriteNumber(buffer, c.Number), hasNumberFlag, c.Number
 		}
 	}
-	if c.condition.kind == 0 {
-		buffer = append(buffer, byte(c.kind))
+	if c.Condition.Kind == 0 {
+		buffer = append(buffer, byte(c.Kind))
 	} else {
-		buffer = binary.AppendUvarint(append(buffer, packCondition(c.condition)), uint64(c.condition.number))
+		buffer = binary.AppendUvarint(append(buffer, packCondition(c.Condition)), uint64(c.Condition.Number))
 	}
-	if !bytes.Equal(c.name, previous.name) {
-		buffer, flags, previous.name = appendDifference(buffer, previous.name, c.name), flags|hasNameFlag, c.name
+	if !bytes.Equal(c.Name, previous.name) {
+		buffer, flags, previous.name = appendDifference(buffer, previous.name, c.Name), flags|hasNameFlag, c.Name
 	}
-	if c.credentialVersion != previous.credentialVersion {
-		buffer, flags, previous.credentialVersion = binary.AppendUvarint(buffer, c.credentialVersion), flags|hasCredentialVersionFlag, c.credentialVersion
+	if c.CredentialVersion != previous.credentialVersion {
+		buffer, flags, previous.credentialVersion = binary.AppendUvarint(buffer, c.CredentialVersion), flags|hasCredentialVersionFlag, c.CredentialVersion
 	}
 	return buffer, flags
 }
 
-func packCondition(c condition) byte {
-	packed := isConditionFlag | c.target<<2 | c.result
-	if c.kind == KindDelete {
+func packCondition(c Condition) byte {
+	packed := isConditionFlag | c.Target<<2 | c.Result
+	if c.Kind == KindDelete {
 		packed |= isDeleteFlag
 	}
-	if c.readsOnFailure {
+	if c.ReadsOnFailure {
 		packed |= readsOnFailureFlag
 	}
 	return packed
 }
 
-func (p *Packer) appendRequest(buffer []byte, c *command) (_ []byte, flags byte) {
+func (p *Packer) appendRequest(buffer []byte, c *Decoded) (_ []byte, flags byte) {
 	var key, value []byte
 	var leaseID int64
-	if c.kind != KindTxn {
+	if c.Kind != KindTxn {
 		c.decodeRequest()
 	}
-	switch put, deletion := &c.put, &c.deletion; {
-	case c.kind == KindLeaseRenew && c.requestErr == nil:
-		leaseID = c.leaseID
-	case c.kind == KindPut && c.requestErr == nil && !put.HasOptions() && len(put.Key) <= maxPackedKeyBytes:
+	switch put, deletion := &c.Put, &c.Deletion; {
+	case c.Kind == KindLeaseRenew && c.RequestErr == nil:
+		leaseID = c.LeaseID
+	case c.Kind == KindPut && c.RequestErr == nil && !put.HasOptions() && len(put.Key) <= MaxPackedKeyBytes:
 		key, value, leaseID = put.Key, put.Value, put.Lease
-	case c.kind == KindDelete && c.requestErr == nil && len(deletion.End) == 0 && !deletion.ReturnsPrevious && len(deletion.Key) <= maxPackedKeyBytes:
+	case c.Kind == KindDelete && c.RequestErr == nil && len(deletion.End) == 0 && !deletion.ReturnsPrevious && len(deletion.Key) <= MaxPackedKeyBytes:
 		key = deletion.Key
 	default:
-		return protowire.AppendBytes(buffer, c.request), hasRequestFlag
+		return protowire.AppendBytes(buffer, c.Request), hasRequestFlag
 	}
 	if key != nil {
 		buffer, p.previous.key = appendDifference(buffer, p.previous.key, key), key
@@ -162,66 +163,66 @@ type Unpacker struct {
 	previous previousFields
 }
 
-// unpackCommand replaces c, unless it sets IsMalformed.
-func (u *Unpacker) unpackCommand(c *command) {
+// UnpackCommand replaces c, unless it sets IsMalformed.
+func (u *Unpacker) UnpackCommand(c *Decoded) {
 	startBytes, previous := len(u.Remaining), &u.previous
 	flags := u.readByte()
 	if flags&isVerbatimFlag != 0 {
-		c.decodeCommand(u.ReadBytes())
+		c.Decode(u.ReadBytes())
 		return
 	}
-	if c.number.SessionID = 0; flags&(hasNumberFlag|hasNextNumberFlag) != 0 {
+	if c.Number.SessionID = 0; flags&(hasNumberFlag|hasNextNumberFlag) != 0 {
 		if previous.number.Sequence++; flags&hasNumberFlag != 0 {
 			previous.number = u.ReadWriteNumber()
 		}
-		c.number = previous.number
+		c.Number = previous.number
 	}
 	if u.unpackKind(c); flags&hasNameFlag != 0 {
-		c.name = u.expandDifference(&c.nameBuffer, previous.name)
+		c.Name = u.expandDifference(&c.nameBuffer, previous.name)
 	} else {
-		c.name = c.nameBuffer[:copy(c.nameBuffer[:], previous.name)]
+		c.Name = c.nameBuffer[:copy(c.nameBuffer[:], previous.name)]
 	}
 	if flags&hasCredentialVersionFlag != 0 {
 		previous.credentialVersion = u.ReadVarint()
 	}
-	previous.name, c.credentialVersion, c.isMalformed, c.estimate = c.name, previous.credentialVersion, false, MaxWriteCost
+	previous.name, c.CredentialVersion, c.IsMalformed, c.Estimate = c.Name, previous.credentialVersion, false, MaxEstimate
 	if flags&hasRequestFlag != 0 {
-		c.request = u.ReadBytes()
+		c.Request = u.ReadBytes()
 		c.decodeRequest()
 	} else {
 		u.unpackFields(c, flags)
 	}
-	c.encodedBytes = startBytes - len(u.Remaining)
+	c.EncodedBytes = startBytes - len(u.Remaining)
 }
 
-func (u *Unpacker) unpackKind(c *command) {
+func (u *Unpacker) unpackKind(c *Decoded) {
 	packed := u.readByte()
 	if packed < isConditionFlag {
-		c.kind, c.condition.kind = requireKnownKind(packed), 0
+		c.Kind, c.Condition.Kind = requireKnownKind(packed), 0
 		return
 	}
-	if c.kind = KindPut; packed&isDeleteFlag != 0 {
-		c.kind = KindDelete
+	if c.Kind = KindPut; packed&isDeleteFlag != 0 {
+		c.Kind = KindDelete
 	}
-	c.condition = condition{c.kind, packed >> 2 & 7, packed & 3, packed&readsOnFailureFlag != 0, int64(u.ReadVarint())}
+	c.Condition = Condition{c.Kind, packed >> 2 & 7, packed & 3, packed&readsOnFailureFlag != 0, int64(u.ReadVarint())}
 }
 
-func (u *Unpacker) unpackFields(c *command, flags byte) {
+func (u *Unpacker) unpackFields(c *Decoded, flags byte) {
 	var value []byte
-	if c.kind != KindLeaseRenew {
+	if c.Kind != KindLeaseRenew {
 		u.previous.key = u.expandDifference(&c.keyBuffer, u.previous.key)
 	}
 	if flags&hasValueFlag != 0 {
 		value = u.ReadBytes()
 	}
-	if c.leaseID, c.requestErr = 0, nil; flags&hasLeaseFlag != 0 {
-		c.leaseID = int64(u.ReadFixed64())
+	if c.LeaseID, c.RequestErr = 0, nil; flags&hasLeaseFlag != 0 {
+		c.LeaseID = int64(u.ReadFixed64())
 	}
-	switch c.kind {
+	switch c.Kind {
 	case KindPut:
-		c.put = wire.PutRequest{Key: u.previous.key, Value: value, Lease: c.leaseID}
+		c.Put = wire.PutRequest{Key: u.previous.key, Value: value, Lease: c.LeaseID}
 	case KindDelete:
-		c.deletion = wire.DeleteRequest{Key: u.previous.key}
+		c.Deletion = wire.DeleteRequest{Key: u.previous.key}
 	case KindLeaseRenew:
 	default:
 		u.IsMalformed = true
@@ -238,7 +239,7 @@ func (u *Unpacker) readByte() (value byte) {
 }
 
 // expandDifference is the inverse of appendDifference. It overwrites buffer, which previous may be.
-func (u *Unpacker) expandDifference(buffer *[maxPackedKeyBytes]byte, previous []byte) []byte {
+func (u *Unpacker) expandDifference(buffer *[MaxPackedKeyBytes]byte, previous []byte) []byte {
 	data := u.Remaining
 	if len(data) < 2 || len(data) < 2+int(data[0]%2) {
 		u.IsMalformed = true
