@@ -69,6 +69,29 @@ func TestWaitReturnsOnlyForIntactGrant(t *testing.T) {
 	})
 }
 
+// A read at the revision of the response must show the predecessor's last writes.
+func TestWaitReturnsRevisionOfGrant(t *testing.T) {
+	t.Parallel()
+	runOnEveryPath(t, nil, func(*cluster.Cluster) {}, func(c coordinationCaller) {
+		holder := c.acquireLock(grantedState)
+		for range 20 {
+			next := c.acquireLock(waitingState)
+			release := &cpb.ReleaseRequest{Key: holder.Key, Lease: holder.Lease, Epoch: 1, Token: holder.Token}
+			releaseRevisions := make(chan int64, 1)
+			// The grant should closely follow the first read of Wait.
+			time.AfterFunc(2*time.Millisecond, func() {
+				response, _ := c.Release(c.ctx, release)
+				releaseRevisions <- response.GetHeader().GetRevision()
+			})
+			response := testutil.RequireResult(c.Wait(c.ctx, &cpb.WaitRequest{Key: next.Key, Token: next.Token}))(c.t)
+			if releaseRevision := <-releaseRevisions; response.Header.Revision <= releaseRevision {
+				c.t.Fatalf("Wait returned revision %d, expected one above %d", response.Header.Revision, releaseRevision)
+			}
+			holder = next
+		}
+	})
+}
+
 func TestElectionServiceFollowsGrants(t *testing.T) {
 	t.Parallel()
 	runOnEveryPath(t, nil, func(*cluster.Cluster) {}, func(c coordinationCaller) {

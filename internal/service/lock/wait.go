@@ -40,6 +40,7 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 		case err != nil:
 			call.Fail(flushQueue, err)
 		default:
+			header = copyHeader(header, max(header.Revision, w.grantRevision))
 			// WaitResponse has the same encoding.
 			encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
 			call.Reply(flushQueue, encoded)

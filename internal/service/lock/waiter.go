@@ -77,6 +77,8 @@ type waiter struct {
 	// err ends the call.
 	err                  error
 	isGranted, needsRead bool
+	// grantRevision is that of the last event which showed the grant. It may follow header.
+	grantRevision int64
 	// confirmationDeadline is the boot time until which the latest read confirms a grant.
 	confirmationDeadline time.Duration
 	// endedWatch must still be closed.
@@ -307,6 +309,7 @@ func (w *waiter) recordEventLocked(current *mvccpb.KeyValue) {
 	case isIntact && state == kv.ContenderWaiting:
 	case isIntact && state == kv.ContenderGranted:
 		w.isGranted = true
+		w.grantRevision = current.ModRevision
 	default:
 		w.isGranted = false
 		w.needsRead = true
