@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -292,6 +293,38 @@ func (h *harness) restartProxies() {
 		h.logStep("restart %s", proxy.Name)
 		proxy.Kill()
 		proxy.Start()
+		h.waitForWrites()
+	}
+}
+
+// replaceProxies hands each proxy's listener and calls to a successor, and then stops the former process.
+func (h *harness) replaceProxies() {
+	for _, proxy := range append([]*cluster.Endpoint{h.proxy}, h.rackProxies...) {
+		h.logStep("replace %s", proxy.Name)
+		predecessor := proxy.Process
+		proxy.Process = cluster.NewProcess(h.t, predecessor.Name, append(slices.Clone(predecessor.Arguments), "--replace")...)
+		proxy.CommandPrefix = predecessor.CommandPrefix
+		proxy.Environment = predecessor.Environment
+		proxy.Start()
+		proxy.WaitForLog("serving clients")
+		h.waitForWrites()
+		if h.random.IntN(2) == 0 {
+			predecessor.Kill()
+		} else {
+			predecessor.Stop()
+		}
+		h.waitForWrites()
+	}
+}
+
+// pauseRackProxies makes the host proxy move with calls in flight.
+func (h *harness) pauseRackProxies(duration time.Duration) {
+	for _, rack := range h.rackProxies {
+		h.logStep("pause %s", rack.Name)
+		rack.Pause()
+		time.Sleep(duration)
+		h.waitForWritesAt(h.proxy.ClientAddress)
+		rack.Resume()
 		h.waitForWrites()
 	}
 }

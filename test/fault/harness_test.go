@@ -112,6 +112,10 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	h.proxy = h.StartProxyTo([]string{h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress}, proxyFlags...)
 	t.Cleanup(h.saveLogs)
 	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: h.listProxyAddresses(), TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
+	config.Coordination = audit.CoordinationFull
+	if *founderPath != "" {
+		config.Coordination = audit.CoordinationAbsent
+	}
 	if options.useAuth {
 		config.Auth = h.enableAuth()
 		config.TLS = h.BuildTLSConfig(config.Auth.GuestUser)
@@ -277,6 +281,7 @@ func (h *harness) checkHistory() {
 	h.fleet.stopAndCheck()
 	history, err := h.recorder.Finish()
 	h.logStep("recorded %v", h.recorder.GetCounts())
+	h.logStep("recorded on contended locks %v", h.recorder.CountLockOutcomes())
 	if history != nil {
 		for _, violation := range audit.CheckHistory(history) {
 			h.t.Errorf("%s: %s", violation.Checker, violation.Description)

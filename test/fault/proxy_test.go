@@ -1,17 +1,14 @@
 package fault
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // The host proxy uses one rack proxy at a time, so failing each in turn makes it move with writes in flight.
 func TestRackProxyFailuresWithAuth(t *testing.T) {
 	runScenarioWithOptions(t, scenarioOptions{useAuth: true}, func(h *harness) {
-		for _, rack := range h.rackProxies {
-			h.logStep("pause %s", rack.Name)
-			rack.Pause()
-			h.waitForWritesAt(h.proxy.ClientAddress)
-			rack.Resume()
-			h.waitForWrites()
-		}
+		h.pauseRackProxies(0)
 		for _, rack := range h.rackProxies {
 			leader := h.WaitForLeader()
 			h.logStep("kill %s and the leader %s", rack.Name, leader.Name)
@@ -22,5 +19,19 @@ func TestRackProxyFailuresWithAuth(t *testing.T) {
 			rack.WaitUntilReady()
 			h.restoreCluster()
 		}
+	})
+}
+
+// TestRandomFaultsWithProxyFaults precedes each fault of TestRandomFaults with one of the proxies.
+func TestRandomFaultsWithProxyFaults(t *testing.T) {
+	runScenario(t, func(h *harness) {
+		pauseRackProxies := func() { h.pauseRackProxies(time.Duration(h.random.Int64N(int64(faultDuration)))) }
+		proxyFaults := []func(){h.replaceProxies, h.restartProxies, pauseRackProxies}
+		roundCount := 0
+		for ; h.recorder.ReadClock() < *randomDuration && !h.t.Failed(); roundCount++ {
+			proxyFaults[roundCount%len(proxyFaults)]()
+			h.injectRandomFault()
+		}
+		h.logStep("injected %d pairs of faults with -seed %d", roundCount, *randomSeed)
 	})
 }

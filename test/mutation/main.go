@@ -31,7 +31,7 @@ type mutation struct {
 type suite struct{ packagePath, testPattern, flags string }
 
 // failurePattern matches the output of a failed test, and not that of a failed build or a timeout.
-var failurePattern = regexp.MustCompile(`[a-z ]+ violated at|panic at|(?m)^--- FAIL: \S+`)
+var failurePattern = regexp.MustCompile(`[a-z -]+ violated at|panic at|(?m)^--- FAIL: \S+`)
 
 func main() {
 	namePattern := flag.String("run", "", "run only the mutations whose names match this regular expression")

@@ -15,7 +15,8 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, livenessMutations, slowMachineMutations, sessionMutations, watchMutations)
+var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, livenessMutations,
+	slowMachineMutations, sessionMutations, watchMutations, lockMutations)
 
 var replicaMutations = []mutation{
 	// Durability

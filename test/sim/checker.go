@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
+	"quorate/test/lockcheck"
 )
 
 // The names under which violations are reported.
@@ -54,6 +55,7 @@ type checker struct {
 	leases  map[int64]*leaseRecord
 	// releasedTokens holds the fencing tokens whose holders have asked to unlock.
 	releasedTokens map[int64]bool
+	lockRecord     lockcheck.Record
 
 	submittedOperations, completedOperations []*operation
 
@@ -83,6 +85,7 @@ func newChecker(c *cluster) checker {
 		writes: map[string]*write{}, leases: map[int64]*leaseRecord{}, releasedTokens: map[int64]bool{},
 		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, partialHashes: map[uint64]uint64{}, minVoterCount: c.config.replicaCount,
 		commitBoundMessage: raft.Message{Type: raft.MessageCommitBound},
+		lockRecord:         lockcheck.Record{Names: lockNames},
 	}
 }
 

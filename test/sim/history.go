@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/mvcc"
 )
 
@@ -26,6 +27,7 @@ type change struct {
 	key      string
 	revision int64
 	current  version
+	state    kv.ContenderState
 }
 
 // history is the reference store: each revision as the first replica to apply it reported it.
@@ -107,10 +109,13 @@ func (k *checker) observeRevision(n *node, revision int64, events []mvcc.Event, 
 	}
 	changes := make([]change, len(events))
 	for index := range events {
-		changes[index] = change{string(events[index].Key), revision, convertKeyValue(&events[index].KeyValue)}
+		event := &events[index]
+		changes[index] = change{string(event.Key), revision, convertKeyValue(&event.KeyValue), event.ContenderState}
 	}
 	if revision > h.getLastRevision() {
-		k.checkNewRevision(changes)
+		if remaining := k.recordLockEvents(changes); len(remaining) > 0 {
+			k.checkNewRevision(remaining)
+		}
 		h.revisions = append(h.revisions, changes)
 		for _, added := range changes {
 			h.keys[added.key] = append(h.keys[added.key], added)

@@ -95,7 +95,10 @@ func (k *checker) checkDeletion(changes []change, previous version) {
 	lease.recordEnd(k.cluster.now)
 	for key := range k.history.keys {
 		isDeleted := slices.Contains(changes, change{key: key, revision: revision})
-		if isBound := k.history.getVersion(key, revision-1).lease == lease.id; isDeleted != isBound {
+		current := k.history.getVersion(key, revision-1)
+		// A guard also ends with its holder's key, which a put may have moved to this lease.
+		isGuardOfBoundKey := lockNames.HasKey(current.value) && k.history.getVersion(current.value, revision-1).lease == lease.id
+		if isBound := current.lease == lease.id || isGuardOfBoundKey; isDeleted != isBound {
 			reportViolation(checkerExpiry, "end of lease %d at revision %d: %s has isDeleted %t and isBound %t", lease.id, revision, key, isDeleted, isBound)
 		}
 	}

@@ -26,6 +26,8 @@ type operation struct {
 	minRevision int64
 	// checkSuccess runs once the history includes the operation's revision.
 	checkSuccess func(*operation)
+	// onCompletion, if set, runs after a success or an error of the replica.
+	onCompletion func()
 
 	isCanceled bool
 	isDone     bool
@@ -61,6 +63,9 @@ func (o *operation) recordCompletion(err error) {
 	o.isDone, o.err = true, err
 	checker := &o.node.cluster.checker
 	checker.completedOperations = append(checker.completedOperations, o)
+	if o.onCompletion != nil {
+		o.onCompletion()
+	}
 }
 
 func (o *operation) decodeResponse(response proto.Message) {
@@ -106,6 +111,8 @@ func prepareWrite(machine *fsm.Machine, kind command.Kind, message []byte) (fsm.
 		return machine.PrepareRevoke(message)
 	case command.KindCompact:
 		return fsm.PrepareCompaction(message)
+	case command.KindAcquire, command.KindRelease, command.KindProclaim, command.KindTransfer, command.KindBreak, command.KindRaiseEpoch:
+		return machine.PrepareCoordination(kind, message)
 	default:
 		return fsm.Write{Kind: kind, Request: message}, nil
 	}

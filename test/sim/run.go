@@ -25,6 +25,8 @@ const (
 	firstReplacementSeed = 500_000_000
 	// The seeds from firstStreamedReplaySeed up to firstReplacementSeed set clusterConfig.maxRecoveredBytes.
 	firstStreamedReplaySeed = 250_000_000
+	// The seeds from firstCoordinationSeed up to firstStreamedReplaySeed add the clients of package lockcheck.
+	firstCoordinationSeed = 125_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -65,6 +67,11 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	if seed >= firstStreamedReplaySeed && seed < firstReplacementSeed {
 		config.maxRecoveredBytes = drawElement[int64](random, 1, 1, 1000)
 	}
+	hasLockClients := seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed
+	if hasLockClients {
+		config.initialVersion = drawElement(random, fsm.Version4, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
+		config.hasBatches = seed%8 == 0
+	}
 	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
@@ -80,6 +87,13 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 			faults.resizeCluster(drawElement(random, 1, 2))
 			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
 		}
+		finishLockClients := func() {}
+		if hasLockClients {
+			finishLockClients = c.startLockClients(lockWarmupDuration + duration)
+			defer finishLockClients()
+			c.startProcesses()
+			c.runFor(lockWarmupDuration)
+		}
 		faults.startFaults(duration)
 		if seed%4 == 1 {
 			c.slowSavesUntil = c.now + duration
@@ -93,6 +107,8 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		c.runFor(duration)
 		faults.stopFaults()
 		c.checkRecovery()
+		finishLockClients()
+		c.checker.checkLockRecord()
 		if c.drawChance(0.2) {
 			faults.checkIdleMajority()
 		}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"quorate/test/lockcheck"
 )
 
 const maxViolationsPerChecker = 10
@@ -38,14 +40,17 @@ var checkers = []struct {
 // CheckHistory runs every checker, and returns the first few violations of each.
 func CheckHistory(history *History) (violations []Violation) {
 	changes := history.indexChanges()
-	for _, checker := range checkers {
-		violationCount := 0
-		checker.check(history, changes, func(format string, arguments ...any) {
-			if violationCount++; violationCount <= maxViolationsPerChecker {
-				violations = append(violations, Violation{Checker: checker.name, Description: fmt.Sprintf(format, arguments...)})
-			}
-		})
+	violationCounts := map[string]int{}
+	report := func(checkerName, format string, arguments ...any) {
+		violationCounts[checkerName]++
+		if violationCounts[checkerName] <= maxViolationsPerChecker {
+			violations = append(violations, Violation{Checker: checkerName, Description: fmt.Sprintf(format, arguments...)})
+		}
 	}
+	for _, checker := range checkers {
+		checker.check(history, changes, func(format string, arguments ...any) { report(checker.name, format, arguments...) })
+	}
+	lockcheck.CheckRecord(history.buildLockRecord(), report)
 	return violations
 }
 

@@ -9,7 +9,23 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"quorate/test/lockcheck"
 )
+
+// buildLockRecord returns h.Coordination with its events.
+func (h *History) buildLockRecord() *lockcheck.Record {
+	record := h.Coordination
+	for index := range h.Changes {
+		if change := &h.Changes[index]; record.Names.HasKey(change.Key) {
+			record.Events = append(record.Events, lockcheck.Event{
+				Key: change.Key, Value: change.Value, Revision: change.Revision, Token: change.CreateRevision,
+				Lease: change.Lease, State: change.State, Time: change.ReceiveTime,
+			})
+		}
+	}
+	return &record
+}
 
 // getGuardedKey returns the key to which a lock's holders write their tokens.
 func getGuardedKey(lock string) string { return strings.TrimSuffix(lock, "/") + ".guarded" }
@@ -82,12 +98,13 @@ func checkOrphanedLocks(history *History, changes keyChanges, report reportFunc)
 	for _, versions := range changes {
 		for index, change := range versions {
 			round, isRoundKey := roundsByValue[change.Value]
-			if !isRoundKey {
+			// A grant, a mark and a transfer are further versions of the key.
+			if !isRoundKey || (index > 0 && versions[index-1].Value == change.Value) {
 				continue
 			}
 			endRevision := history.FinalRevision
-			if index+1 < len(versions) {
-				endRevision = versions[index+1].Revision
+			if offset := slices.IndexFunc(versions[index:], func(later *Change) bool { return later.Value != change.Value }); offset >= 0 {
+				endRevision = versions[index+offset].Revision
 			}
 			successes := successesByWorker[round.Worker]
 			first := sort.Search(len(successes), func(index int) bool {

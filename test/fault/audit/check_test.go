@@ -131,6 +131,11 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"lock-exclusion", "waiter acts as the holder", func(h *History) { h.Changes[6].Value = "6" }},
 		{"lock-exclusion", "token without a key", func(h *History) { h.Acquisitions[1].Token = 7 }},
 		{"orphaned-locks", "key of a failed call", func(h *History) { addLockRounds(h, h.Changes[1]) }},
+		{"orphaned-locks", "key of a failed call that is granted later", func(h *History) {
+			h.Changes[5].Value = "orphan"
+			h.Changes = slices.Insert(h.Changes, 7, Change{Key: "l/second", Value: "orphan", Revision: 25, CreateRevision: 6, Version: 2})
+			addLockRounds(h, h.Changes[5])
+		}},
 		{"fencing", "token does not grow", func(h *History) { h.Acquisitions[1].Token = 5 }},
 		{"fencing", "write after the loss", func(h *History) { h.Changes[8].Value = "5" }},
 		{"fencing", "store accepts an ex-holder", func(h *History) { h.Acquisitions[0].StaleWrite.IsAcceptedByStore = true }},

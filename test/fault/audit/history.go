@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"quorate/api/coordinationpb"
+	"quorate/test/lockcheck"
 )
 
 // History is the input of the checkers.
@@ -31,8 +34,10 @@ type History struct {
 	// WorkIntervals are acquisitions of one lock whose holders, when told to stop, work until their leases can expire.
 	WorkIntervals []Acquisition
 	LockRounds    []LockRound
-	Isolations    []Isolation
-	Grants        []Grant
+	// Coordination has no events, which are among Changes.
+	Coordination lockcheck.Record
+	Isolations   []Isolation
+	Grants       []Grant
 	// Denials describes the requests with valid credentials that were refused for their credentials.
 	Denials []string
 }
@@ -86,6 +91,8 @@ type Change struct {
 	Revision, CreateRevision, Version, Lease int64
 	IsDelete                                 bool
 	ReceiveTime                              time.Duration
+	// State is recorded only for the keys of History.Coordination.
+	State coordinationpb.ContenderState
 }
 
 func (c *Change) getState() KeyState {
@@ -96,7 +103,8 @@ func (c *Change) getState() KeyState {
 }
 
 func (c *Change) computeDigest() uint32 {
-	return uint32(xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d %d %t", c.Key, c.Value, c.CreateRevision, c.Version, c.Lease, c.IsDelete)))
+	return uint32(xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d %d %t %d",
+		c.Key, c.Value, c.CreateRevision, c.Version, c.Lease, c.IsDelete, c.State)))
 }
 
 // Watch is what one watcher received across all its resumptions, until it ended or was cut off.

@@ -44,7 +44,20 @@ type Config struct {
 	RequestInterval time.Duration
 	// OperationTimeout, if set, replaces the timeout of 2 s for the reads and writes of registers.
 	OperationTimeout time.Duration
+	Coordination     CoordinationSupport
 }
+
+// CoordinationSupport says when the endpoints serve the Coordination service.
+type CoordinationSupport int
+
+const (
+	// CoordinationPartial means that some do before the end. Package client must then take some lock.
+	CoordinationPartial CoordinationSupport = iota
+	// CoordinationFull means that all do throughout. It adds the clients of package lockcheck.
+	CoordinationFull
+	// CoordinationAbsent is for etcd, and for a cluster version below 5.
+	CoordinationAbsent
+)
 
 // endpoint is a stock client of one address, or of all replicas.
 type endpoint struct {
@@ -64,6 +77,8 @@ type Recorder struct {
 	libraries []*client.Client
 	// longHolderLibrary is nil or the client of startLongHolders.
 	longHolderLibrary *client.Client
+	// blockedLease holds the blocked lock of package lockcheck.
+	blockedLease clientv3.LeaseID
 	// With auth, accessEndpoints is endpoints without a token, and rootEndpoints has root's client of each replica.
 	accessEndpoints, rootEndpoints []endpoint
 	guestToken                     string
@@ -89,6 +104,10 @@ func StartRecorder(config Config) (*Recorder, error) {
 	startRevision, err := r.connectClients()
 	if err == nil {
 		err = r.startLongHolders(workerContext)
+	}
+	if err == nil && config.Coordination == CoordinationFull {
+		r.history.Coordination.Names = r.getLockNames()
+		err = r.startCoordinationWorkers(workerContext)
 	}
 	if err != nil {
 		r.Close()
@@ -251,6 +270,12 @@ func (r *Recorder) GetCounts() (counts map[string]int) {
 	return counts
 }
 
+// CountLockOutcomes is GetCounts for the clients of package lockcheck. It takes time linear in the history.
+func (r *Recorder) CountLockOutcomes() (counts map[string]int) {
+	r.updateHistory(func(history *History) { counts = history.buildLockRecord().CountOutcomes() })
+	return counts
+}
+
 // Progress summarizes the history so far.
 type Progress struct {
 	WriteCount, AcquisitionCount int
@@ -278,17 +303,26 @@ func (r *Recorder) SetEndpoints(addresses []string) {
 
 // CheckCoverage returns an error while some checker has had nothing to check.
 func (r *Recorder) CheckCoverage() error {
-	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter, libraryRoundCounter, failedLockCallCounter}
+	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter, failedLockCallCounter}
 	if len(r.config.Proxies) > 0 {
 		required = append(required, proxiedRoundCounter)
 	}
 	for _, style := range lockStyles {
-		required = append(required, string(style))
+		if style != Library {
+			required = append(required, string(style))
+		}
+	}
+	if r.config.Coordination != CoordinationAbsent {
+		required = append(required, string(Library), libraryRoundCounter)
 	}
 	if r.config.Auth != nil {
 		required = append(required, r.listAccessCounters()...)
 	}
 	counts := r.GetCounts()
+	if r.config.Coordination == CoordinationFull {
+		required = slices.Concat(required, coordinationCounters, []string{blockedCallCounter})
+		maps.Copy(counts, r.CountLockOutcomes())
+	}
 	if missing := slices.DeleteFunc(required, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
 		return fmt.Errorf("the history has no %q", missing)
 	}
@@ -300,6 +334,9 @@ func (r *Recorder) CheckCoverage() error {
 func (r *Recorder) Finish() (*History, error) {
 	r.stopWorkers()
 	r.workers.Wait()
+	if r.config.Coordination == CoordinationFull {
+		r.waitForBlockedQueue()
+	}
 	var finalRevision int64
 	// Every watcher's range includes the marker, and each stops when it receives it.
 	err := retryRequest("write the end marker", func(ctx context.Context) error {

@@ -29,7 +29,7 @@ type roundFunc func(ctx context.Context, name string) (token int64, isSettled bo
 func (r *Recorder) startRoundWorkers(ctx context.Context) {
 	for index, library := range r.libraries {
 		r.workers.Go(func() {
-			r.runRounds(ctx, fmt.Sprint("library", index), libraryRoundCounter, func(ctx context.Context, name string) (int64, bool) {
+			r.runRounds(ctx, formatLibraryWorker(index), libraryRoundCounter, func(ctx context.Context, name string) (int64, bool) {
 				return r.runLibraryRound(ctx, library, name), true
 			})
 		})
@@ -42,6 +42,8 @@ func (r *Recorder) startRoundWorkers(ctx context.Context) {
 		})
 	}
 }
+
+func formatLibraryWorker(index int) string { return fmt.Sprint("library", index) }
 
 // runRounds uses each name once, so that no later round adopts or deletes an orphan.
 func (r *Recorder) runRounds(ctx context.Context, worker, counter string, runRound roundFunc) {

@@ -221,7 +221,7 @@ func (w *lockWorker) acquireLock(ctx context.Context) (acquisition Acquisition, 
 	case TryLock:
 		release, err = w.acquireByTransaction(ctx, &acquisition)
 	case ClientMutex:
-		release, err = w.acquireClientMutex(ctx, &acquisition)
+		release, err = lockClientMutex(ctx, w.target, w.owner.record.ID, w.getLockName(), &acquisition)
 	case LockService:
 		release, err = w.callLockService(ctx, &acquisition)
 	case ElectionService:
@@ -253,16 +253,18 @@ func (w *lockWorker) acquireByTransaction(ctx context.Context, acquisition *Acqu
 	}, nil
 }
 
-func (w *lockWorker) acquireClientMutex(ctx context.Context, acquisition *Acquisition) (func(context.Context) error, error) {
+func lockClientMutex(
+	ctx context.Context, target endpoint, lease int64, name string, acquisition *Acquisition,
+) (func(context.Context) error, error) {
 	// After a failure the mutex unlocks with its client's context, which must therefore end too.
 	client := clientv3.NewCtxClient(ctx)
-	client.KV, client.Watcher, client.Lease = w.target.KV, w.target.Watcher, externalRenewals{}
-	session, err := concurrency.NewSession(client, concurrency.WithLease(clientv3.LeaseID(w.owner.record.ID)))
+	client.KV, client.Watcher, client.Lease = target.KV, target.Watcher, externalRenewals{}
+	session, err := concurrency.NewSession(client, concurrency.WithLease(clientv3.LeaseID(lease)))
 	if err != nil {
 		return nil, err
 	}
 	defer session.Orphan()
-	mutex := concurrency.NewMutex(session, w.getLockName())
+	mutex := concurrency.NewMutex(session, name)
 	if err := mutex.Lock(ctx); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/service/lock/layout"
 )
 
 const (
@@ -155,6 +158,9 @@ func (w *watcher) handleEvents(headerRevision int64, events []*mvccpb.Event) {
 		change := Change{
 			Key: string(event.Kv.Key), Value: string(event.Kv.Value), IsDelete: event.Type == mvccpb.DELETE, ReceiveTime: receiveTime,
 			Revision: event.Kv.ModRevision, CreateRevision: event.Kv.CreateRevision, Version: event.Kv.Version, Lease: event.Kv.Lease,
+		}
+		if !change.IsDelete && r.getLockNames().HasKey(change.Key) {
+			change.State = coordinationpb.ContenderState(layout.GetState(event.Kv))
 		}
 		changes = append(changes, change)
 		w.record.Deliveries = append(w.record.Deliveries, Delivery{Revision: change.Revision, Digest: change.computeDigest(), IsFirstInResponse: index == 0})

@@ -21,9 +21,17 @@ func main() {
 	proxies := flag.String("proxies", "", "client addresses of proxies, separated by commas")
 	duration := flag.Duration("duration", time.Minute, "length of the recording; SIGINT ends it earlier. All endpoints must be healthy within 60 s of its end")
 	requestInterval := flag.Duration("request-interval", 10*time.Millisecond, "mean pause between the requests of one client")
+	hasCoordination := flag.Bool("coordination", true, "use the Coordination service; false for etcd and before release 0.5")
 	flag.Parse()
 
-	violations, err := runAudit(audit.Config{Replicas: netaddr.SplitList(*replicas), Proxies: netaddr.SplitList(*proxies), RequestInterval: *requestInterval}, *duration)
+	config := audit.Config{
+		Replicas: netaddr.SplitList(*replicas), Proxies: netaddr.SplitList(*proxies),
+		RequestInterval: *requestInterval, Coordination: audit.CoordinationAbsent,
+	}
+	if *hasCoordination {
+		config.Coordination = audit.CoordinationFull
+	}
+	violations, err := runAudit(config, *duration)
 	for _, violation := range violations {
 		fmt.Printf("VIOLATION %s: %s\n", violation.Checker, violation.Description)
 	}
@@ -52,7 +60,7 @@ func runAudit(config audit.Config, duration time.Duration) ([]audit.Violation, e
 	}
 	stop()
 	history, err := recorder.Finish()
-	fmt.Println("recorded:", recorder.GetCounts())
+	fmt.Println("recorded:", recorder.GetCounts(), recorder.CountLockOutcomes())
 	if history == nil {
 		return nil, err
 	}
