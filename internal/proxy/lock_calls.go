@@ -13,8 +13,9 @@ import (
 	"quorate/internal/state/lockcall"
 )
 
-// A proxy process keeps the secret of its Lock and Campaign calls in a file beside the session file, and holds a lock on that
-// file while it lives. So the kernel tells a later process when those calls have ended, also if --replace let them continue.
+// A proxy process keeps the secret of its Lock and Campaign calls in a file beside the session file, and holds a
+// lock on that file while it lives. So the kernel tells a later process when those calls have ended, also if
+// --replace let them continue.
 
 const secretFileInfix = ".lock-calls."
 

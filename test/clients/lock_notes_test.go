@@ -25,18 +25,24 @@ func TestLocksCommandExplainsUnusualHolders(t *testing.T) {
 
 	// The try-lock creates a guard, which follows the holder to another lease.
 	coordination := coordinationpb.NewCoordinationClient(client.ActiveConnection())
-	acquisition := &coordinationpb.AcquireRequest{Name: []byte("marked"), Lease: grantLease(t, client), ChecksLossRevision: true}
+	acquisition := &coordinationpb.AcquireRequest{
+		Name: []byte("marked"), Lease: grantLease(t, client), ChecksLossRevision: true,
+	}
 	marked := testutil.RequireResult(coordination.Acquire(ctx, acquisition))(t).Contender
 	testutil.RequireResult(tryLock(ctx, client, "marked", grantLease(t, client)))(t)
-	transfer := &coordinationpb.TransferRequest{Key: marked.Key, Lease: marked.Lease, Token: marked.Token, NewLease: grantLease(t, client)}
+	transfer := &coordinationpb.TransferRequest{
+		Key: marked.Key, Lease: marked.Lease, Token: marked.Token, NewLease: grantLease(t, client),
+	}
 	testutil.RequireResult(coordination.Transfer(ctx, transfer))(t)
-	testutil.RequireResult(coordination.Break(ctx, &coordinationpb.BreakRequest{Name: acquisition.Name, Token: marked.Token}))(t)
+	notice := &coordinationpb.BreakRequest{Name: acquisition.Name, Token: marked.Token}
+	testutil.RequireResult(coordination.Break(ctx, notice))(t)
 
 	expectExit(t, startCommand(t, c, "locks"), 0, `NAME [^\n]*`+
 		`\nboth +queue [^\n]*\[held in both forms\]\nboth +key [^\n]*\[held in both forms\]`+
 		`\nmarked +queue [^\n]*\[broken\]`+
 		`\npermanent +queue +\d+ +- +0 +- +note \[no lease[^\n]*`)
-	response := testutil.RequireResult(c.NewHTTPClient().Get(c.Replicas[0].GetURL("/ui/locks")))(t)
+	response, err := c.NewHTTPClient().Get(c.Replicas[0].GetURL("/ui/locks"))
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	page := string(testutil.RequireResult(io.ReadAll(response.Body))(t))
 	for _, note := range []string{`["held in both forms"]`, `["broken"]`, `["no lease`} {

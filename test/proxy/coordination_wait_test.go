@@ -107,7 +107,8 @@ func TestElectionServiceFollowsGrants(t *testing.T) {
 			response := testutil.RequireResult(observer.Recv())(c.t)
 			if response.Kv.CreateRevision != expected.Token || string(response.Kv.Value) != expectedValue ||
 				response.Header.Revision < minRevision {
-				c.t.Fatalf("Observe sent %v, expected %s with %q from revision %d", response, expected.Key, expectedValue, minRevision)
+				c.t.Fatalf("Observe sent %v, expected %s with %q from revision %d",
+					response, expected.Key, expectedValue, minRevision)
 			}
 		}
 

@@ -71,8 +71,9 @@ func TestLockCallsWaitAcrossFinalize(t *testing.T) {
 		queue.addCall(client)
 	}
 	for _, client := range clients[:2] {
-		_, err := coordinationpb.NewCoordinationClient(client.ActiveConnection()).Wait(ctx, &coordinationpb.WaitRequest{Key: []byte("job/1"), Token: 1})
-		if reason := coordinationpb.GetFailure(err).GetReason(); reason != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED {
+		request := &coordinationpb.WaitRequest{Key: []byte("job/1"), Token: 1}
+		_, err := coordinationpb.NewCoordinationClient(client.ActiveConnection()).Wait(ctx, request)
+		if coordinationpb.GetFailure(err).GetReason() != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED {
 			t.Errorf("error of Wait is %v, expected one that names the upgrade", err)
 		}
 	}
@@ -107,7 +108,8 @@ func TestBothReleasesListHolderWithoutLease(t *testing.T) {
 	if output := testutil.RequireResult(c.RunQuorate("locks"))(t); !strings.Contains(output, "note [no lease") {
 		t.Errorf("the listing at cluster version 4 is %q, expected the holder without a lease", output)
 	}
-	if output := testutil.RequireResult(previousRelease.runQuorate(t, c, "locks"))(t); !strings.Contains(string(output), "nightly ") {
+	output := testutil.RequireResult(previousRelease.runQuorate(t, c, "locks"))(t)
+	if !strings.Contains(string(output), "nightly ") {
 		t.Errorf("the listing of release 0.4 is %q, expected the holder without a lease", output)
 	}
 }

@@ -12,9 +12,12 @@ import (
 	"quorate/internal/wire/lockcallpb"
 )
 
-// LeaveLockCalls implements lockcallpb.LockCallsServer.Leave. It needs no credentials, which a failed call may have lost.
-// A request with an unknown secret never reaches the log, and succeeds: no Join of that process can still write a key.
-func (b *Backend) LeaveLockCalls(ctx context.Context, request *lockcallpb.LeaveRequest) (*lockcallpb.LeaveResponse, error) {
+// LeaveLockCalls implements lockcallpb.LockCallsServer.Leave. It needs no credentials, which a failed call may have
+// lost. A request with an unknown secret never reaches the log, and succeeds: no Join of that process can still
+// write a key.
+func (b *Backend) LeaveLockCalls(
+	ctx context.Context, request *lockcallpb.LeaveRequest,
+) (*lockcallpb.LeaveResponse, error) {
 	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
 	if !isValid {
 		return nil, fsm.ErrInvalidSecret
@@ -32,8 +35,9 @@ func (b *Backend) LeaveLockCalls(ctx context.Context, request *lockcallpb.LeaveR
 	return &lockcallpb.LeaveResponse{}, convertError(err)
 }
 
-// DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read barrier.
-// Only one process of a member passes those at a time, and the command names only processes from before it, so even a delayed one stops no later process.
+// DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read
+// barrier. Only one process of a member passes those at a time, and the command names only processes from before
+// it, so even a delayed one stops no later process.
 func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Secret) error {
 	if b.hasDroppedLockCalls.Load() {
 		return nil
@@ -42,7 +46,8 @@ func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Se
 		if secret == ownSecret {
 			continue
 		}
-		if _, err := b.LeaveLockCalls(ctx, &lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true}); err != nil {
+		request := &lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true}
+		if _, err := b.LeaveLockCalls(ctx, request); err != nil {
 			return err
 		}
 	}

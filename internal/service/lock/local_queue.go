@@ -35,7 +35,8 @@ func (q *localQueues) addWaiter(w *waiter) {
 	w.element = w.queue.waiters.PushBack(w)
 }
 
-// removeWaiter returns the next waiter if the name's handovers are so frequent that a read would still confirm its grant.
+// removeWaiter returns the next waiter if the name's handovers are so frequent that a read would still confirm its
+// grant.
 func (q *localQueues) removeWaiter(w *waiter, isHandover bool) (successor *waiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -27,7 +27,8 @@ const (
 	maxRestoreSleep = time.Second
 )
 
-// lockCall is a call of Lock or Campaign. It joins the queue with one command, waits for the grant, and leaves if it fails.
+// lockCall is a call of Lock or Campaign. It joins the queue with one command, waits for the grant, and leaves if
+// it fails.
 type lockCall struct {
 	*waiter
 	// request is that of the latest Join. It keeps its value only while another may follow.
@@ -81,14 +82,16 @@ func (s *Service) startLockCall(flushQueue *rpc.FlushQueue, call rpc.Call, c *lo
 // joinWrite is the innerWrite of a Join.
 type joinWrite struct{ innerWrite }
 
-// IgnoresCancellation implements rpc.IgnoresCancellation, so that a replaced proxy still sends the repetition of a Join.
+// IgnoresCancellation implements rpc.IgnoresCancellation, so that a replaced proxy still sends the repetition of a
+// Join.
 func (*joinWrite) IgnoresCancellation() bool { return true }
 
 func (c *lockCall) sendJoin(flushQueue *rpc.FlushQueue) {
 	c.request.Registration = c.service.process.registration.Load()
 	c.request.CallNumber = c.service.process.lastCallNumber.Add(1)
 	request, _ := proto.Marshal(&c.request)
-	c.service.getRoutes().join(flushQueue, &joinWrite{innerWrite{innerCall{c.info, c.handleJoinResponse}, c.call}}, request)
+	write := &joinWrite{innerWrite{innerCall{c.info, c.handleJoinResponse}, c.call}}
+	c.service.getRoutes().join(flushQueue, write, request)
 }
 
 func (c *lockCall) handleJoinResponse(flushQueue *rpc.FlushQueue, message []byte, err error) {

@@ -36,7 +36,8 @@ const (
 
 var (
 	errMissingName  = status.Error(codes.InvalidArgument, `"name" field must be provided`)
-	errMissingLease = status.Error(codes.InvalidArgument, `"lease" field must be provided: grant a lease and keep it alive`)
+	errMissingLease = status.Error(codes.InvalidArgument,
+		`"lease" field must be provided: grant a lease and keep it alive`)
 
 	// Client libraries match these errors by etcd's code and text.
 	errKeyDeleted       = status.Error(codes.Unknown, "mutex: session is expired")
@@ -83,7 +84,8 @@ type innerRoutes struct {
 // At cluster version 4, issueCleanupToken returns an auth token that may delete the key of a caller who has
 // lost access while waiting. If it is nil, conn must also reach wire.WithdrawKeyMethod.
 func Register(
-	registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget, issueCleanupToken func() string,
+	registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget,
+	issueCleanupToken func() string,
 ) *Service {
 	limited := limitedConn{conn, newRequestLimiter(max(slotsPerCore*cores.GetCount(), minSlotCount))}
 	s := &Service{

@@ -45,7 +45,8 @@ type blockedCalls struct {
 
 	callMutex sync.Mutex
 	phase     servicePhase
-	// drainDeadlines has the monotonic time at which each call reaches maxDrainedCallAge. A failed call stays until its key is deleted.
+	// drainDeadlines has the monotonic time at which each call reaches maxDrainedCallAge. A failed call stays until
+	// its key is deleted.
 	drainDeadlines map[blockedCall]time.Duration
 	// shutdownTimer calls finishShutdown. It is nil before Shutdown.
 	shutdownTimer *time.Timer

@@ -41,7 +41,8 @@ type tokenKeeper struct {
 	callCount int
 }
 
-// retainToken keeps the token of info alive until releaseToken. It returns nil if there is none. info must be immutable.
+// retainToken keeps the token of info alive until releaseToken. It returns nil if there is none. info must be
+// immutable.
 func (s *Service) retainToken(info rpc.CallInfo) *tokenKeeper {
 	token := cmp.Or(info.GetMetadata(rpctypes.TokenFieldNameGRPC), info.GetMetadata(rpctypes.TokenFieldNameSwagger))
 	if token == "" {

@@ -48,7 +48,9 @@ func startScriptedCall(t *testing.T) *scriptedCluster {
 		header := &coordinationpb.ResponseHeader{Revision: scriptedToken}
 		c.sendMessage(call.Reply, &lockcallpb.JoinResponse{Header: header, Token: scriptedToken})
 	})
-	router.HandleUnary(lockcallpb.LockCalls_Leave_FullMethodName, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) { c.leaves <- call })
+	router.HandleUnary(lockcallpb.LockCalls_Leave_FullMethodName, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) {
+		c.leaves <- call
+	})
 	router.HandleUnary(pb.KV_Range_FullMethodName, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) { c.reads <- call })
 	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, nil)
 	router.HandleStream(pb.Watch_Watch_FullMethodName, func(_ *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
@@ -58,7 +60,8 @@ func startScriptedCall(t *testing.T) *scriptedCluster {
 	conn := grpcbridge.NewLocalConn(router)
 	Register(router, conn, budget.New(1<<20), nil).RegisterWaitingCalls(router, 0)
 	go func() {
-		c.result <- getError(v3lockpb.NewLockClient(conn).Lock(t.Context(), &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1}))
+		request := &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1}
+		c.result <- getError(v3lockpb.NewLockClient(conn).Lock(t.Context(), request))
 	}()
 	return c
 }

@@ -29,8 +29,9 @@ const (
 
 var (
 	// ErrInvalidSecret refuses a request of lockcallpb.
-	ErrInvalidSecret = status.Errorf(codes.InvalidArgument, "quorate: process_secret must have %d bytes", len(lockcall.Secret{}))
-	errTooManyCalls  = status.Errorf(codes.ResourceExhausted,
+	ErrInvalidSecret = status.Errorf(codes.InvalidArgument,
+		"quorate: process_secret must have %d bytes", len(lockcall.Secret{}))
+	errTooManyCalls = status.Errorf(codes.ResourceExhausted,
 		"quorate: too many Lock and Campaign calls wait on one key, at most %d for one name and lease; use another lease",
 		lockcall.MaxCallsPerKey)
 )
@@ -44,7 +45,8 @@ func NewForeignKeyError(key []byte) error {
 // NewTiedKeyError refuses a Lock or Campaign call whose key has the token of another contender.
 func NewTiedKeyError(key []byte) error {
 	return status.Errorf(codes.FailedPrecondition,
-		"quorate: one transaction created the key %.256q and another contender of its lock; delete either, or use another lease", key)
+		"quorate: one transaction created the key %.256q and another contender of its lock; "+
+			"delete either, or use another lease", key)
 }
 
 func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest) (proto.Message, error) {
@@ -93,7 +95,9 @@ func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest)
 
 // shareCallKey writes the existing key of a call, whose current version is record. The key keeps its position.
 // contender is nil if it is data, which as a contender would precede a holder that has ignored it.
-func (m *Machine) shareCallKey(contender *coord.Contender, record *kv.KeyValue, put *wire.PutRequest) (*coord.Contender, error) {
+func (m *Machine) shareCallKey(
+	contender *coord.Contender, record *kv.KeyValue, put *wire.PutRequest,
+) (*coord.Contender, error) {
 	switch {
 	case contender == nil || contender.Lease != put.Lease || contender.Form == coord.FormCoordination:
 		return nil, NewForeignKeyError(put.Key)
@@ -109,7 +113,8 @@ func (m *Machine) shareCallKey(contender *coord.Contender, record *kv.KeyValue, 
 	if err != nil {
 		return nil, err
 	}
-	// This put would hide that a client has written the key. Calls that succeed never leave, so a holder's can reach the limit.
+	// This put would hide that a client has written the key. Calls that succeed never leave, so a holder's can reach
+	// the limit.
 	if record.CreatorID != kv.RecordedCreatorID || !m.lockCalls.CanAddSharer(contender.Token) {
 		m.lockCalls.RemoveRecord(contender.Token)
 	}
@@ -150,7 +155,8 @@ func (m *Machine) isExistingKey(key lockcall.Key) bool {
 // The first resolves the stopped calls beforehand, and no failed call deletes a key after the second.
 func (m *Machine) wasGranted(key lockcall.Key, revision int64) bool {
 	record := m.store.GetUncommitted([]byte(key.Name))
-	return record.CreateRevision == key.Token && record.ContenderState != kv.ContenderWaiting && record.ModRevision <= revision
+	return record.CreateRevision == key.Token && record.ContenderState != kv.ContenderWaiting &&
+		record.ModRevision <= revision
 }
 
 // applyLeave needs no caller, because the secret proves that the calls are the sender's.
@@ -193,7 +199,8 @@ func (m *Machine) deleteAbandonedKeys(maxCount int) {
 	transaction := m.store.Begin()
 	for _, key := range keys {
 		name := []byte(key.Name)
-		if record, _ := transaction.Get(name); record.CreateRevision == key.Token && record.CreatorID == kv.RecordedCreatorID {
+		record, _ := transaction.Get(name)
+		if record.CreateRevision == key.Token && record.CreatorID == kv.RecordedCreatorID {
 			m.deleteKey(transaction, name)
 			m.totalCost += contenderCost + operationCost
 		}

@@ -93,7 +93,7 @@ func (m *testMachine) finishCallBacklog() {
 // buildMutexTxn returns the transaction of etcd's concurrency package.
 func buildMutexTxn(key string, leaseID int64) *pb.TxnRequest {
 	request := buildTxn(buildPut(key, leaseID))
-	request.Compare = []*pb.Compare{{Key: []byte(key), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}}
+	request.Compare = []*pb.Compare{{Key: []byte(key), Target: pb.Compare_CREATE}}
 	request.Failure = buildTxn(&pb.RangeRequest{Key: []byte(key)}).Success
 	return request
 }

@@ -291,7 +291,8 @@ func (t *Table) StopProcess(secret Secret, revision int64) {
 	}
 }
 
-// ResolveStoppedCalls must precede another call's write of a key, after which wasGranted could not tell its former state.
+// ResolveStoppedCalls must precede another call's write of a key, after which wasGranted could not tell its former
+// state.
 func (t *Table) ResolveStoppedCalls(token int64, wasGranted GrantCheck) {
 	record := t.records[token]
 	if record == nil {
