@@ -74,51 +74,60 @@ func (w *workload) readOldestContenders(ctx context.Context) (map[string]codec.K
 }
 
 // leaveQueues cancels the waiters and then releases the holders. Their leases are still renewed, so a key that
-// remains would block its lock for as long as its client runs.
+// remains would block its lock for as long as its client runs. The holders stay until the waiters' keys are deleted:
+// a Lock call whose success crosses its cancellation rightly keeps its key.
 func (w *workload) leaveQueues(ctx context.Context) error {
-	steps := []struct {
-		state contenderState
-		leave func(*contender)
-	}{
-		{waiting, func(c *contender) { c.locker.cancelWait() }},
-		{holding, (*contender).startRelease},
+	if err := w.removeContenders(ctx, waiting, func(c *contender) { c.locker.cancelWait() }); err != nil {
+		return err
 	}
-	for _, step := range steps {
-		w.visitContenders(func(c *contender) {
-			if c.state == step.state {
-				step.leave(c)
-			}
-		})
-		busyCount := w.run.WaitUntilZero(ctx, w.run.Options.DrainTimeout, func(shard *driver.Shard) (count int) {
-			for _, c := range w.contenders[shard.Index] {
-				if c.state == waiting || c.state == releasing {
-					count++
-				}
-			}
-			return count
-		})
-		if busyCount > 0 {
-			return fmt.Errorf("%d contenders did not leave their queues within the drain timeout", busyCount)
-		}
-	}
-	return w.checkNoKeyRemains(ctx)
+	return w.removeContenders(ctx, holding, (*contender).startRelease)
 }
 
-// checkNoKeyRemains allows for the Lock service, which deletes the key of a canceled call after that call has ended.
-func (w *workload) checkNoKeyRemains(ctx context.Context) error {
+// removeContenders calls leave for each contender in state, and checks that only the keys of holders remain.
+func (w *workload) removeContenders(ctx context.Context, state contenderState, leave func(*contender)) error {
+	w.visitContenders(func(c *contender) {
+		if c.state == state {
+			leave(c)
+		}
+	})
+	holderCounts := make([]int64, len(w.run.Shards))
+	busyCount := w.run.WaitUntilZero(ctx, w.run.Options.DrainTimeout, func(shard *driver.Shard) (count int) {
+		holderCounts[shard.Index] = 0
+		for _, c := range w.contenders[shard.Index] {
+			switch c.state {
+			case waiting, releasing:
+				count++
+			case holding:
+				holderCounts[shard.Index]++
+			}
+		}
+		return count
+	})
+	if busyCount > 0 {
+		return fmt.Errorf("%d contenders did not leave their queues within the drain timeout", busyCount)
+	}
+	var holderCount int64
+	for _, count := range holderCounts {
+		holderCount += count
+	}
+	return w.checkKeyCount(ctx, holderCount)
+}
+
+// checkKeyCount waits while the count falls, because the Lock service deletes a key after its canceled call has ended.
+func (w *workload) checkKeyCount(ctx context.Context, holderCount int64) error {
 	previousCount := int64(0)
 	progressTime := clock.ReadMonotonic()
 	for {
 		response, err := w.countKeys(ctx)
-		if err != nil || response.Count == 0 {
+		if err != nil || response.Count <= holderCount {
 			return err
 		}
 		if response.Count != previousCount {
 			previousCount = response.Count
 			progressTime = clock.ReadMonotonic()
 		} else if clock.ReadMonotonic()-progressTime > w.run.Options.DrainTimeout {
-			w.run.Findings.ReportViolation(report.OrphanedLock, "%d keys under %q remain after every contender has left",
-				response.Count, w.prefix)
+			w.run.Findings.ReportViolation(report.OrphanedLock, "%d keys under %q remain after their contenders left",
+				response.Count-holderCount, w.prefix)
 			return nil
 		}
 		clock.SleepUnlessDone(ctx, countInterval)

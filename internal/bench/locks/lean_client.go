@@ -98,7 +98,8 @@ func (l *leanClient) grantLease() *leanLease {
 		}
 		lease.id = shard.Response.LeaseID
 		l.leaseIDs = append(l.leaseIDs, lease.id)
-		lease.extendDeadline(sendTime)
+		// Leases that are granted in one burst would otherwise be renewed in bursts, and leave the servers idle between.
+		lease.extendDeadline(sendTime, 0.5+shard.Random.Float64())
 		for _, locker := range lease.pendingLockers {
 			locker.sendAcquire()
 		}
@@ -128,7 +129,7 @@ func (l *leanLease) handleRenewal(message []byte, sendTime time.Duration) {
 		return
 	}
 	shard.RecordLatency(report.Renewal, sendTime, 1)
-	l.extendDeadline(sendTime)
+	l.extendDeadline(sendTime, 1)
 	// Package client lists the contenders now. The checks learn of a loss from the watches and the releases.
 	if l.verifiedRevision != 0 && response.LossRevision > l.verifiedRevision {
 		l.verifiedRevision = response.LossRevision
@@ -137,11 +138,12 @@ func (l *leanLease) handleRenewal(message []byte, sendTime time.Duration) {
 	}
 }
 
-// extendDeadline follows a grant or a renewal that was sent at sendTime, and schedules the next renewal.
-func (l *leanLease) extendDeadline(sendTime time.Duration) {
+// extendDeadline follows a grant or a renewal that was sent at sendTime.
+// The next renewal is due intervalCount renewal intervals later.
+func (l *leanLease) extendDeadline(sendTime time.Duration, intervalCount float64) {
 	ttl := l.client.workload.TTL
 	l.deadline.Store(int64(sendTime + ttl))
-	l.client.shard.ScheduleTimer(sendTime+ttl/renewalsPerTTL, l)
+	l.client.shard.ScheduleTimer(sendTime+time.Duration(intervalCount*float64(ttl/renewalsPerTTL)), l)
 }
 
 // handleEnd follows any answer that says that the cluster no longer has the lease.
