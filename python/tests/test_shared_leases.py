@@ -195,3 +195,14 @@ def test_waiter_with_unconfirmed_lease_queues_again(deployment: Deployment) -> N
     holder.close()
     assert waiter.result().token > first_token
     wait_until(lambda: [stored.key for stored in client.list_keys("")] == [waiter.result().key])
+
+
+def test_lock_avoids_lease_whose_key_was_moved(client: quorate.Client) -> None:
+    first = client.acquire_lock("jobs/a")
+    session = client.open_session()
+    client.put_key(first.key, "moved", session.lease_id)
+    assert first.wait_until_ended(TIMEOUT)
+    first.close()
+    waiter = start_acquisition(client, "jobs/a", 2)
+    session.close()
+    assert waiter.result().key != first.key
