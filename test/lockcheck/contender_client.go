@@ -35,6 +35,8 @@ type contender struct {
 	key              []byte
 	verifiedRevision int64
 	deadline         time.Duration
+	// isMarked makes the holder work on until its deadline, instead of releasing the lock.
+	isMarked bool
 }
 
 // RunContenders sends every command of the Coordination service, on two leases at a time.
@@ -75,6 +77,8 @@ func (s *session) sendNextCall(other *session, canWait bool) {
 
 func (s *session) useContender(target *contender, other *session, canWait bool) {
 	switch choice := s.Random.IntN(100); {
+	case target.isMarked:
+		s.verifyContenders()
 	case choice < 8 && other.state == sessionReady:
 		s.transferContender(target, other)
 	case choice < 16:
@@ -223,7 +227,8 @@ func (s *session) verifyContenders() (isListed bool) {
 		if unknown[index].State == stateGranted {
 			s.recordGrant(known)
 		}
-		if unknown[index].State != stateBroken {
+		known.isMarked = unknown[index].State == stateBroken
+		if !known.isMarked {
 			known.verifiedRevision = response.Header.Revision
 			known.deadline = s.renewalTime + TTL
 		}

@@ -25,7 +25,7 @@ var lockMutations = []mutation{
 	},
 	{
 		"lock is broken after half of its notice", "internal/state/fsm/lock_break.go",
-		"GetRenewedDeadline(m.GetLogTime())", "GetRenewedDeadline(m.GetLogTime() - time.Second)",
+		"m.leases.Find(contender.Lease).GetRenewedDeadline(m.GetLogTime())", "m.GetLogTime() + time.Second",
 		coordinationSeeds,
 	},
 	{

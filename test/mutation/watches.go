@@ -3,6 +3,8 @@ package main
 var watchSeeds = suite{packagePath: "./test/watchsim"}
 
 // watchMutations break the rules of the watch engine and of a proxy's feed.
+const isWaitingCondition = "isWaiting[string(first.Key)] || layout.GetState(first) == kv.ContenderWaiting"
+
 var watchMutations = []mutation{
 	{
 		"catch-up response has the current revision", "internal/service/watch/catch_up.go",
@@ -46,12 +48,12 @@ var watchMutations = []mutation{
 	},
 	{
 		"listing infers a waiter from its value", "internal/service/lock/listing.go",
-		"if isWaiting[string(contenders[0].Key)] {", "if singleKeys[name] != nil && len(contenders[0].Value) > 0 {",
+		isWaitingCondition, "singleKeys[name] != nil && len(first.Value) > 0",
 		suite{packagePath: "./test/clients", testPattern: "LocksCommand"},
 	},
 	{
 		"listing names each first contender as a holder", "internal/service/lock/listing.go",
-		"if isWaiting[string(contenders[0].Key)] {", "if false {",
+		isWaitingCondition, "false",
 		suite{packagePath: "./test/clients", testPattern: "LocksCommand"},
 	},
 	{

@@ -17,11 +17,11 @@ var writePathMutations = []mutation{
 	},
 	{
 		"conditional write ignores its number", "internal/state/fsm/conditional.go",
-		"Number: c.condition.number}", "Number: 0}",
+		"Number: c.Condition.Number}", "Number: 0}",
 		randomSeeds,
 	},
 	{
-		"large command clears the previous packed key", "internal/state/fsm/machine.go",
+		"large command clears the previous packed key", "internal/state/command/command.go",
 		", keyBuffer: c.keyBuffer}", "}",
 		suite{packagePath: "./internal/state/fsm", testPattern: "^TestPackedCommandsApplyAlike"},
 	},
