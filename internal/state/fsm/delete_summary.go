@@ -1,8 +1,10 @@
 package fsm
 
-import "quorate/internal/state/command"
+import (
+	"bytes"
 
-import "bytes"
+	"quorate/internal/state/command"
+)
 
 // minLargeDeleteKeyCount is above what releasing a lock or finishing a job deletes.
 const minLargeDeleteKeyCount = 100
