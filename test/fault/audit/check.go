@@ -30,6 +30,7 @@ var checkers = []struct {
 	{"lock-exclusion", checkLockExclusion},
 	{"fencing", checkFencing},
 	{"orphaned-locks", checkOrphanedLocks},
+	{"late-break", checkLateBreaks},
 	{"early-expiry", checkEarlyExpiry},
 	{"late-expiry", checkLateExpiry},
 	{"live-leases", checkLiveLeases},

@@ -56,6 +56,19 @@ func listAvailabilityWrites(history *History) (selected []*Operation) {
 	return selected
 }
 
+// measureAvailableTime returns the time from startTime to endRevision in which the writes of listAvailabilityWrites committed.
+func measureAvailableTime(writes []*Operation, startTime time.Duration, endRevision int64) (availableTime time.Duration) {
+	first, _ := slices.BinarySearchFunc(writes, startTime, func(write *Operation, target time.Duration) int {
+		return cmp.Compare(write.Start, target)
+	})
+	for index := first + 1; index < len(writes) && writes[index].Revision < endRevision; index++ {
+		previous := writes[index-1]
+		latencyCredit := max(previous.End-previous.Start, maxAvailableGap)
+		availableTime += min(writes[index].Start-previous.Start, latencyCredit, maxSlowWriteCredit)
+	}
+	return availableTime
+}
+
 // checkLateExpiry checks that no lease outlived its TTL by more than expiryTolerance. Downtime is not charged to
 // a lease, so only time in which writes committed counts. A slow machine therefore cannot fail the check.
 func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
@@ -68,12 +81,7 @@ func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 		if deletion := changes.findFinalDeletion(lease.Key); deletion != nil {
 			endRevision = deletion.Revision
 		}
-		first, _ := slices.BinarySearchFunc(writes, lease.RenewalEnd, func(write *Operation, target time.Duration) int { return cmp.Compare(write.Start, target) })
-		var availableTime time.Duration
-		for index := first + 1; index < len(writes) && writes[index].Revision < endRevision; index++ {
-			previous := writes[index-1]
-			availableTime += min(writes[index].Start-previous.Start, max(previous.End-previous.Start, maxAvailableGap), maxSlowWriteCredit)
-		}
+		availableTime := measureAvailableTime(writes, lease.RenewalEnd, endRevision)
 		maxLifetime := lease.TTL
 		if lease.IsProxied {
 			// The copy that a proxy left on a cut-off replica can commit at any time before the lease expires.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/api/coordinationpb"
 	"quorate/test/lockcheck"
 )
 
@@ -117,6 +118,29 @@ func checkOrphanedLocks(history *History, changes keyChanges, report reportFunc)
 			if availableTime > expiryTolerance {
 				report("%+v existed until revision %d, for %v of available time after its round %+v", *change, endRevision, availableTime, round)
 			}
+		}
+	}
+}
+
+// checkLateBreaks checks that the key of a broken lock outlasts its notice by at most expiryTolerance of available time.
+// A put can move a key of the unprotected name to another lease, which cancels the notice.
+func checkLateBreaks(history *History, changes keyChanges, report reportFunc) {
+	writes := listAvailabilityWrites(history)
+	for _, call := range history.Coordination.Calls {
+		response, _ := call.Response.(*coordinationpb.BreakResponse)
+		holder := response.GetHolder()
+		if holder == nil || string(holder.Name) == history.Coordination.Names.GetUnprotected() {
+			continue
+		}
+		versions := changes[string(holder.Key)]
+		endRevision := history.FinalRevision
+		isDeletion := func(change *Change) bool { return change.IsDelete && change.Revision > holder.Token }
+		if index := slices.IndexFunc(versions, isDeletion); index >= 0 {
+			endRevision = versions[index].Revision
+		}
+		notice := time.Duration(response.NoticeMilliseconds) * time.Millisecond
+		if availableTime := measureAvailableTime(writes, call.End, endRevision); availableTime > notice+expiryTolerance {
+			report("the holder existed until revision %d, for %v of available time after %v", endRevision, availableTime, call)
 		}
 	}
 }

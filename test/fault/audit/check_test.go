@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quorate/api/coordinationpb"
+	"quorate/test/lockcheck"
 )
 
 const second = time.Second
@@ -135,6 +138,18 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 			h.Changes[5].Value = "orphan"
 			h.Changes = slices.Insert(h.Changes, 7, Change{Key: "l/second", Value: "orphan", Revision: 25, CreateRevision: 6, Version: 2})
 			addLockRounds(h, h.Changes[5])
+		}},
+		{"late-break", "holder outlasts its notice", func(h *History) {
+			holder := &coordinationpb.Contender{Key: []byte("l/first"), Token: 5}
+			response := &coordinationpb.BreakResponse{Holder: holder, NoticeMilliseconds: 2000}
+			h.Coordination.Calls = []lockcheck.Call{{Response: response, End: 10 * second}}
+			addWrites(h, 50, time.Millisecond)
+		}},
+		{"grants", "waiter at a free lock", func(h *History) {
+			h.Coordination.Names = "c/"
+			waiter := Change{Key: "c/lock1/1", Revision: 202, CreateRevision: 202, Version: 1}
+			waiter.State = coordinationpb.ContenderState_CONTENDER_STATE_WAITING
+			h.Changes = append(h.Changes, waiter)
 		}},
 		{"fencing", "token does not grow", func(h *History) { h.Acquisitions[1].Token = 5 }},
 		{"fencing", "write after the loss", func(h *History) { h.Changes[8].Value = "5" }},
