@@ -48,7 +48,10 @@ A proxy of 0.4 still falls back to unnumbered writes, which 0.5 refuses with the
 The tests of a rolling upgrade, witnesses, replaced processes, `--replace`, the memory limit and a waiter's withdrawal through an old proxy now start from 0.4.
 The two expected failures of the former signing key and that of the version 2 token pass, as ordinary tests.
 
+With probes at every version, one mutation survived: a follower that never asks other voters for their term. Its schedule had run at version 2, and the probes now avoided the frozen voters first. `FollowerAsksOtherVotersAfterLostTermAnswers` catches it.
+
 ## The test of the upgrade
 
 `UpgradeRollBackAndFinalizeUnderLoad` adds three locks to the fault suite's workload. For each, 0.4's Go package, Python package and `quorate lock`, a `concurrency.Mutex` and the Lock service contend throughout, directly and through every pairing of the two releases' proxies.
 Each holder appends its entry and its exit to one file, so the check of exclusion and of growing tokens uses no clock. `finalize` runs while a different kind of 0.4 worker holds each lock and all others wait, and 0.5's three kinds then join.
+A replica that lets a contender of Acquire pass the older forms fails this test, and `RecordedDataOpensWhole`.

@@ -215,9 +215,9 @@ var consensusMutations = []mutation{
 		suite{packagePath: "./internal/raft", testPattern: "^TestOfferedReadCountsOnlyLeadersVoters$"},
 	},
 	{
-		"follower keeps asking a frozen voter", "internal/raft/overlapped_reads.go",
+		"follower keeps asking a silent voter", "internal/raft/overlapped_reads.go",
 		"o.rotation+1,", "o.rotation+0,",
-		selectSchedule("FollowerReadTakesOneRoundTrip"),
+		selectSchedule("FollowerAsksOtherVotersAfterLostTermAnswers"),
 	},
 	{
 		"upgrade from release 0.1 costs the witness", "internal/raft/node.go",

@@ -36,6 +36,24 @@ func TestFollowerReadTakesOneRoundTrip(t *testing.T) {
 	})
 }
 
+// The probes show nothing wrong with these voters, so only the rotation can avoid them.
+func TestFollowerAsksOtherVotersAfterLostTermAnswers(t *testing.T) {
+	const roundTripTime = 40 * time.Millisecond
+	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.NewestVersion}, func(s *scenario, nodes []*node) {
+		s.network.minDelay = roundTripTime / 2
+		for _, answering := range nodes[2:] {
+			s.setFilter(actionDrop, func(m *raft.Message) bool {
+				return m.Type == raft.MessageTermAnswer && m.From != answering.id
+			})
+			for range 3 {
+				s.runFor(time.Second)
+				s.requireReadWithin(nodes[1], roundTripTime*5/2)
+			}
+			s.requireReadWithin(nodes[1], roundTripTime*3/2)
+		}
+	})
+}
+
 // runWithDeposedLeader runs prepare, and then replaces the first of five nodes as the leader without it or the second, the reader, noticing.
 func runWithDeposedLeader(t *testing.T, prepare, script func(s *scenario, reader *node)) {
 	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.Version2}, func(s *scenario, nodes []*node) {
