@@ -47,7 +47,7 @@ var sessionMutations = []mutation{
 	{
 		"registration keeps the previous session", "internal/state/session/version2.go",
 		"\t\tt.removeSession(previous)\n", "",
-		proxySeeds,
+		suite{packagePath: "./test/upgrade", testPattern: "^TestApplyMatchesRecordedDigests$/version2"},
 	},
 	{
 		"snapshot drops the sessions", "internal/state/fsm/image.go",
