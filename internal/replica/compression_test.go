@@ -15,7 +15,7 @@ import (
 
 func TestProposalsAreCompressed(t *testing.T) {
 	const leaseID, groupCount = 7, 8
-	for _, version := range []fsm.Version{fsm.Version4, fsm.NewestVersion} {
+	for _, version := range []fsm.Version{fsm.VersionContenders, fsm.NewestVersion} {
 		var commandBytes int64
 		config := newTestConfig()
 		config.InitialMembership[0].InitialVersion = uint32(version)

@@ -29,7 +29,7 @@ func (a *applyStage) recordCheckpoint() {
 		a.reportCheckpoint(checkpoint{index: a.position.Index, hash: a.machine.GetHash()})
 	}
 	// The logs of earlier versions hold no partial hashes.
-	if a.machine.GetVersion() >= fsm.Version4 {
+	if a.machine.GetVersion() >= fsm.VersionContenders {
 		hash := a.machine.GetPartialHash() + uint64(a.machine.GetStore().GetRevision())
 		a.reportCheckpoint(checkpoint{index: a.position.Index | partialHashFlag, hash: hash})
 	}

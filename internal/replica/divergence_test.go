@@ -9,7 +9,7 @@ import (
 
 func TestCheckpointIsRecordedDuringLargeDelete(t *testing.T) {
 	stage := &applyStage{pipeline: &pipeline{}, machine: fsm.New()}
-	stage.machine.RaiseVersion(fsm.Version4)
+	stage.machine.RaiseVersion(fsm.VersionContenders)
 	transaction := stage.machine.GetStore().Begin()
 	for index := range 2000 {
 		transaction.Put(fmt.Append(nil, "a", index), nil, 0)

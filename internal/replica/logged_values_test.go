@@ -66,7 +66,7 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 		version        fsm.Version
 		linkErr        error
 		isCopyExpected bool
-	}{{fsm.Version2, nil, false}, {fsm.Version2, syscall.EXDEV, true}} {
+	}{{fsm.VersionSessions, nil, false}, {fsm.VersionSessions, syscall.EXDEV, true}} {
 		w, snapshotBytes := startValueWriter(t, test.version), 0
 		w.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
 			if operation == memfs.OperationSync && strings.Contains(path, SnapshotDirectoryName) {
@@ -88,7 +88,7 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 
 func TestOverwrittenValuesDoNotAccumulateDuringSave(t *testing.T) {
 	const valueBytes = 300_000
-	w := startValueWriter(t, fsm.Version2)
+	w := startValueWriter(t, fsm.VersionSessions)
 	w.apply.config.RetainedLogBytes = w.config.SnapshotLogBytes
 	w.periodicSave.isSaving.Store(true)
 	for range 40 {
@@ -105,7 +105,7 @@ func TestOverwrittenValuesDoNotAccumulateDuringSave(t *testing.T) {
 }
 
 func TestReferencedValuesSurvivePowerLossAtEveryDirectoryChange(t *testing.T) {
-	w, linkCount := startValueWriter(t, fsm.Version2), 0
+	w, linkCount := startValueWriter(t, fsm.VersionSessions), 0
 	w.disk.SetFaultHook(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationLink {
 			linkCount++
@@ -128,7 +128,7 @@ func TestReferencedValuesSurvivePowerLossAtEveryDirectoryChange(t *testing.T) {
 }
 
 func TestSegmentsReturnToWALAfterCompaction(t *testing.T) {
-	w, creationCount := startValueWriter(t, fsm.Version2), 0
+	w, creationCount := startValueWriter(t, fsm.VersionSessions), 0
 	for index := range 160 {
 		if w.putValue(fmt.Sprint(index%5), 250_000); index == 60 {
 			w.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
@@ -145,7 +145,7 @@ func TestSegmentsReturnToWALAfterCompaction(t *testing.T) {
 }
 
 func TestFewLiveValuesDoNotRetainTheirSegments(t *testing.T) {
-	w := startValueWriter(t, fsm.Version2)
+	w := startValueWriter(t, fsm.VersionSessions)
 	w.config.WAL.SegmentBytes = 2 << 20
 	testutil.RequireNoError(t, w.Close())
 	w.steppedReplica = startReplica(t, w.config)
@@ -169,7 +169,7 @@ func TestFewLiveValuesDoNotRetainTheirSegments(t *testing.T) {
 }
 
 func TestDamagedSourceIsReportedAsDamagedSnapshot(t *testing.T) {
-	w, sourcePath := startValueWriter(t, fsm.Version2), ""
+	w, sourcePath := startValueWriter(t, fsm.VersionSessions), ""
 	for index := range 20 {
 		w.putValue(fmt.Sprint(index), 300_000)
 	}

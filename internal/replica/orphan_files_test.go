@@ -12,7 +12,7 @@ import (
 )
 
 func TestOpenRemovesFilesOfInterruptedSaves(t *testing.T) {
-	w := startValueWriter(t, fsm.Version2)
+	w := startValueWriter(t, fsm.VersionSessions)
 	for index := range 20 {
 		w.putValue(fmt.Sprint(index), 300_000)
 	}

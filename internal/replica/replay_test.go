@@ -24,7 +24,7 @@ func (silentPeers) SendControl(raft.MemberID, []byte) {}
 func TestOfflineReplayAppliesMemberRemoval(t *testing.T) {
 	const removedID = 2
 	config := newTestConfig()
-	config.InitialMembership = raft.Membership{{ID: 1, Name: "n1", InitialVersion: uint32(fsm.Version4)}, {ID: removedID, Name: "n2", IsLearner: true}}
+	config.InitialMembership = raft.Membership{{ID: 1, Name: "n1", InitialVersion: uint32(fsm.VersionContenders)}, {ID: removedID, Name: "n2", IsLearner: true}}
 	config.Transport = silentPeers{}
 	r := startReplica(t, config)
 	createContender := func(leaseID int64) {

@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
 	w.renewalTimesByLease = map[int64]time.Duration{}
-	w.cluster = newCluster(w, pickRandom(w, fsm.Version4, fsm.NewestVersion, fsm.NewestVersion))
+	w.cluster = newCluster(w, pickRandom(w, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion))
 	w.firstBackup = w.cluster.saveImage()
 	upstreams := w.listUpstreams()
 	if w.drawChance(60) {

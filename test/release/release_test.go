@@ -63,7 +63,7 @@ func TestBinariesServeOutsideCheckout(t *testing.T) {
 
 // checkEarlierData restores the backup and the data directories that each earlier release wrote. test/upgrade compares their content.
 func checkEarlierData(t *testing.T, binary string) {
-	for version := fsm.Version1; version < fsm.NewestVersion; version++ {
+	for version := fsm.VersionInitial; version < fsm.NewestVersion; version++ {
 		directory := t.TempDir()
 		runProgram(t, ".", "tar", "-xzf", fmt.Sprintf("../upgrade/testdata/version%d.tar.gz", version), "-C", directory)
 		for source, description := range map[string]string{"backup": "snapshot.txt", "snapshot": "snapshot.txt", "log-only": "log-only.txt"} {

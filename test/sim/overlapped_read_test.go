@@ -20,7 +20,7 @@ func (s *scenario) requireReadWithin(n *node, timeout time.Duration) {
 
 func TestFollowerReadTakesOneRoundTrip(t *testing.T) {
 	const roundTripTime = 40 * time.Millisecond
-	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.Version2}, func(s *scenario, nodes []*node) {
+	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.VersionSessions}, func(s *scenario, nodes []*node) {
 		learner := s.addLearner(nodes[0])
 		s.network.minDelay = roundTripTime / 2
 		for _, n := range s.nodes {
@@ -56,7 +56,7 @@ func TestFollowerAsksOtherVotersAfterLostTermAnswers(t *testing.T) {
 
 // runWithDeposedLeader runs prepare, and then replaces the first of five nodes as the leader without it or the second, the reader, noticing.
 func runWithDeposedLeader(t *testing.T, prepare, script func(s *scenario, reader *node)) {
-	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.Version2}, func(s *scenario, nodes []*node) {
+	runScenario(t, clusterConfig{replicaCount: 5, initialVersion: fsm.VersionSessions}, func(s *scenario, nodes []*node) {
 		deposed, reader, leader := nodes[0], nodes[1], nodes[4]
 		prepare(s, reader)
 		term := deposed.replica.GetTerm()

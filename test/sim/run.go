@@ -33,7 +33,7 @@ func drawConfig(random *rand.Rand) clusterConfig {
 	timeout := drawElement(random, 500*time.Millisecond, time.Second, time.Second, 2*time.Second)
 	return clusterConfig{
 		replicaCount: drawElement(random, 1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5), electionTimeout: timeout,
-		initialVersion: drawElement(random, fsm.Version1, fsm.Version2, fsm.NewestVersion, fsm.NewestVersion),
+		initialVersion: drawElement(random, fsm.VersionInitial, fsm.VersionSessions, fsm.NewestVersion, fsm.NewestVersion),
 		schedules:      drawElement(random, nil, []replica.Schedule{replica.SchedulePaced}, []replica.Schedule{replica.ScheduleImmediate, replica.SchedulePaced}),
 		useLeaderLease: random.IntN(2) == 0, hasClockDrift: random.IntN(2) == 0,
 		leaderZone:       drawElement(random, "", "", "0", "2"),
@@ -69,7 +69,7 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	}
 	hasLockClients := seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed
 	if hasLockClients {
-		config.initialVersion = drawElement(random, fsm.Version4, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
+		config.initialVersion = drawElement(random, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
 		config.hasBatches = seed%8 == 0
 	}
 	c := newCluster(random, config, trace)

@@ -31,7 +31,7 @@ func runScenario(t *testing.T, config clusterConfig, script func(s *scenario, no
 	fixedVersion := config.initialVersion
 	for seed := range uint64(2 * scenarioSeedCount) {
 		config.useLeaderLease = seed%2 == 1
-		config.initialVersion = cmp.Or(fixedVersion, fsm.Version1+fsm.Version(seed/2)%fsm.NewestVersion)
+		config.initialVersion = cmp.Or(fixedVersion, fsm.VersionInitial+fsm.Version(seed/2)%fsm.NewestVersion)
 		s := &scenario{cluster: newCluster(rand.New(rand.NewPCG(seed, 0)), config, getTraceWriter())}
 		s.network.isOrdered, s.network.intercept = true, s.interceptMessage
 		err := s.capturePanic(func() {

@@ -30,7 +30,7 @@ func TestFinalizeListsAmbiguousHolderAndKeepsItsLock(t *testing.T) {
 	if _, err := c.RunQuorate("upgrade", "finalize"); err == nil || !strings.Contains(err.Error(), key) {
 		t.Fatalf("finalize without a choice returned %v, expected a list with %s", err, key)
 	}
-	waitForVersion(t, c, fsm.Version4)
+	waitForVersion(t, c, fsm.VersionContenders)
 	testutil.RequireResult(c.RunQuorate("upgrade", "finalize", "--ambiguous-contenders", "locks"))(t)
 	arguments := []string{"lock", "job", "--wait-timeout", "1s", "--endpoints", replica.ClientAddress, "--", "true"}
 	if _, err := cluster.RunQuorate(arguments...); err == nil || !strings.Contains(err.Error(), "was not acquired") {

@@ -18,9 +18,9 @@ var coordinationScenarios = []applyScenario{
 	{"coordination", (*logRecorder).applyCoordinationScenario},
 	{"raise to version 5", func(l *logRecorder) {
 		l.machine = fsm.New()
-		l.machine.RaiseVersion(fsm.Version4)
+		l.machine.RaiseVersion(fsm.VersionContenders)
 		l.applyLockKeyScenario()
-		l.applyCommand(fsm.BuildVersionCommand(fsm.Version5))
+		l.applyCommand(fsm.BuildVersionCommand(fsm.VersionCoordination))
 		l.applyCoordinationScenario()
 	}},
 }

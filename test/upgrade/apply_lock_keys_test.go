@@ -94,6 +94,6 @@ func (l *logRecorder) applyLockKeyScenario() { l.applyRandomEntries(l.applyLockK
 // applyRaiseScenario continues the locks of the recorder's version at cluster version 4.
 func (l *logRecorder) applyRaiseScenario() {
 	l.applyLockKeyScenario()
-	l.applyCommand(fsm.BuildVersionCommand(fsm.Version4))
+	l.applyCommand(fsm.BuildVersionCommand(fsm.VersionContenders))
 	l.applyLockKeyScenario()
 }

@@ -39,7 +39,7 @@ var applyScenarios = []applyScenario{
 
 func (l *logRecorder) applyRandomRequests() {
 	l.applyRandomEntries(func() { l.applyRequest(l.drawRequest()) })
-	if l.machine.GetVersion() >= fsm.Version2 {
+	if l.machine.GetVersion() >= fsm.VersionSessions {
 		l.applyRandomEntries(func() {
 			l.applyRequest(l.drawRequest())
 			l.applyConditionalWrite()
@@ -49,7 +49,7 @@ func (l *logRecorder) applyRandomRequests() {
 
 // applySessionScenario registers, replaces and expires sessions, whose numbered writes repeat, skip numbers and exceed their estimates.
 func (l *logRecorder) applySessionScenario() {
-	if l.machine.GetVersion() < fsm.Version2 {
+	if l.machine.GetVersion() < fsm.VersionSessions {
 		return
 	}
 	const nameBytes = 16

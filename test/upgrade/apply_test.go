@@ -23,18 +23,18 @@ import (
 )
 
 // releasedVersion is the newest cluster version that has been released. Its digests never change.
-const releasedVersion = fsm.Version4
+const releasedVersion = fsm.VersionContenders
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")
 
 // TestApplyMatchesRecordedDigests fails on any change to how the scenarios' entries apply.
 func TestApplyMatchesRecordedDigests(t *testing.T) {
-	for version := fsm.Version1; version <= fsm.NewestVersion; version++ {
+	for version := fsm.VersionInitial; version <= fsm.NewestVersion; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
 			t.Parallel()
 			var actual strings.Builder
 			scenarios := applyScenarios
-			if version >= fsm.Version5 {
+			if version >= fsm.VersionCoordination {
 				scenarios = slices.Concat(applyScenarios, coordinationScenarios)
 			}
 			for _, scenario := range scenarios {

@@ -15,5 +15,5 @@ func TestFinalizeThroughEarlierReleaseChangesNothing(t *testing.T) {
 	if _, err := c.RunQuorate("upgrade", "finalize"); err == nil || !strings.Contains(err.Error(), "upgrade it") {
 		t.Fatalf("finalize gave %v, expected a refusal", err)
 	}
-	waitForVersion(t, c, fsm.Version3)
+	waitForVersion(t, c, fsm.VersionQuotas)
 }

@@ -43,7 +43,7 @@ func checkUpgradeWithMemberDown(t *testing.T, c *cluster.Cluster, keyCount int64
 		cluster.WaitForKeyCount(t, replica.NewClient(), "", keyCount)
 	}
 	c.StartAll()
-	waitForVersion(t, c, fsm.Version4)
+	waitForVersion(t, c, fsm.VersionContenders)
 	finalizeUpgrade(t, c)
 	cluster.WaitForKeyCount(t, c.Replicas[2].NewClient(), "", keyCount)
 }
@@ -192,5 +192,5 @@ func TestAmbiguousContenderInOlderDataNeedsChoice(t *testing.T) {
 	}
 	replica.Arguments = append(replica.Arguments, "--ambiguous-contenders=data")
 	c.StartAll()
-	waitForVersion(t, c, fsm.Version4)
+	waitForVersion(t, c, fsm.VersionContenders)
 }

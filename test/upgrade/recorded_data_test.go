@@ -115,7 +115,7 @@ func checkRecordedData(t *testing.T, previous release) {
 				testutil.RequireResult(c.RunQuorate("upgrade", "finalize", "--user", "root:root-password"))(t)
 				c.Replicas[0].Stop()
 			}
-			if previous.version >= fsm.Version4 {
+			if previous.version >= fsm.VersionContenders {
 				c.StartAll()
 				checkRecordedLocks(t, c)
 			}
@@ -132,7 +132,7 @@ func checkRecordedData(t *testing.T, previous release) {
 			if expected := readExpected(name); !strings.HasPrefix(expected, actual) {
 				t.Fatalf("state is\n%sexpected, besides the history\n%s", actual, expected)
 			}
-			if previous.version >= fsm.Version4 {
+			if previous.version >= fsm.VersionContenders {
 				checkRestoredLocks(t, c)
 			}
 		})
@@ -168,15 +168,15 @@ func writeRecordedState(t *testing.T, c *cluster.Cluster, previous release) {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
 	withLease := clientv3.WithLease(testutil.RequireResult(root.Grant(ctx, tenYears))(t).ID)
 	testutil.RequireResult(root.Grant(ctx, tenYears+1))(t)
-	if previous.version >= fsm.Version2 {
+	if previous.version >= fsm.VersionSessions {
 		writeVersion2Formats(t, newUserClient(t, c, "root", c.StartProxy().ClientAddress))
 	}
-	if previous.version >= fsm.Version3 {
+	if previous.version >= fsm.VersionQuotas {
 		for _, command := range []string{"quota set kept/ 1MiB", "revoke certificate " + strings.Repeat("ab", 32), "revoke tokens"} {
 			testutil.RequireResult(previous.runQuorate(t, c, append(strings.Fields(command), "--user", "root:root-password")...))(t)
 		}
 	}
-	if previous.version >= fsm.Version4 {
+	if previous.version >= fsm.VersionContenders {
 		writeRecordedLocks(t, c)
 	}
 	for batch := range 80 {

@@ -27,11 +27,11 @@ type release struct {
 var (
 	// olderReleases cannot run beside this one, but their data must open.
 	olderReleases = []release{
-		newRelease("0.1", "237f258", fsm.Version1),
-		newRelease("0.2", "5c152d4", fsm.Version2),
-		newRelease("0.3", "0f4185e", fsm.Version3),
+		newRelease("0.1", "237f258", fsm.VersionInitial),
+		newRelease("0.2", "5c152d4", fsm.VersionSessions),
+		newRelease("0.3", "0f4185e", fsm.VersionQuotas),
 	}
-	previousRelease = newRelease("0.4", "1a5c2a9d", fsm.Version4)
+	previousRelease = newRelease("0.4", "1a5c2a9d", fsm.VersionContenders)
 	releases        = append(olderReleases, previousRelease)
 	// currentRelease is the working tree.
 	currentRelease = release{"0.5", fsm.NewestVersion, buildOnce("0.5",
@@ -48,7 +48,7 @@ func TestMain(m *testing.M) {
 // newRelease builds from the git history, which a shallow clone lacks.
 func newRelease(name, commit string, version fsm.Version) release {
 	script := `git -C ../.. archive ` + commit + ` | tar -x -C "$0" && go -C "$0" build -buildvcs=false ./cmd/quorate`
-	if version >= fsm.Version4 {
+	if version >= fsm.VersionContenders {
 		script += ` && cp -r testdata/lockworker "$0/cmd" && go -C "$0" build -buildvcs=false ./cmd/lockworker`
 	}
 	return release{name, version, buildOnce(name, script)}

@@ -187,12 +187,12 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 
 	t.Log("mixed cluster, led by each release")
 	c.restartSequentially(nil, first, second)
-	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, fsm.Version4))
+	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, fsm.VersionContenders))
 	c.rebuildFollower(first, third)
 	c.requireCoordinationFails(first.ClientAddress)
 	c.rebuildFollower(third, first)
 	time.Sleep(hashCheckInterval)
-	waitForVersion(t, c.Cluster, fsm.Version4)
+	waitForVersion(t, c.Cluster, fsm.VersionContenders)
 	c.waitForProgress(proxies)
 
 	t.Log("upgrade without finalizing, and roll back")
@@ -200,7 +200,7 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	c.requireFinalizeFails("does not answer")
 	third.CommandPrefix = nil
 	c.waitForProgress(proxies)
-	waitForVersion(t, c.Cluster, fsm.Version4)
+	waitForVersion(t, c.Cluster, fsm.VersionContenders)
 	c.requireCoordinationFails(third.ClientAddress, newProxy.ClientAddress)
 	c.restartSequentially(previousPrefix, c.Replicas...)
 	c.waitForProgress(proxies)
@@ -218,7 +218,7 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", fsm.Version4, fsm.NewestVersion))
+	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", fsm.VersionContenders, fsm.NewestVersion))
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {

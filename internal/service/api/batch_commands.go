@@ -219,7 +219,7 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 }
 
 func (c *batchedCommand) buildRefusal(err error) []byte {
-	if c.owner.backend.machine.GetVersion() < fsm.Version5 {
+	if c.owner.backend.machine.GetVersion() < fsm.VersionCoordination {
 		err = wire.RemoveStatusDetails(err)
 	}
 	return wire.AppendStatus(command.Append(command.AppendWriteNumber(nil, c.Number), command.KindRefusal, c.writer,

@@ -73,7 +73,7 @@ func TestExportAndImportKeepMovedContender(t *testing.T) {
 func TestExportAndImportKeepContenderThatMovedBeforeVersion4(t *testing.T) {
 	t.Parallel()
 	source := fsm.New()
-	source.RaiseVersion(fsm.Version3)
+	source.RaiseVersion(fsm.VersionQuotas)
 	for _, leaseID := range []int64{1, 2} {
 		requireApplied(t, source, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
 		requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte("lock/1"), Lease: leaseID})

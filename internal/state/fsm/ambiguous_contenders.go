@@ -12,7 +12,7 @@ import (
 	"quorate/internal/wire"
 )
 
-// Before Version4, and in etcd, a put could move a lock holder's key to another lease and leave no mark.
+// Before VersionContenders, and in etcd, a put could move a lock holder's key to another lease and leave no mark.
 // Such a key can equal ordinary data, so only the operator can decide. See journal/contender-status.md.
 
 // AmbiguousChoice is the operator's decision on all ambiguous contenders. It is empty if none was made.
@@ -51,7 +51,7 @@ func HasContenderName(keyValue *kv.KeyValue) bool {
 		kv.ParseContenderLease(keyValue.Key) != 0
 }
 
-// ListAmbiguousContenders returns, without their values, the keys from before Version4 that may hold a lock but are in
+// ListAmbiguousContenders returns, without their values, the keys from before VersionContenders that may hold a lock but are in
 // no queue: those with a lease whose creation is compacted, and former contenders without a lease.
 // It reads all keys. Any goroutine may call it, but not during the entry that raises the cluster version to 4.
 func (m *Machine) ListAmbiguousContenders() (ambiguous []kv.KeyValue) {
@@ -59,7 +59,7 @@ func (m *Machine) ListAmbiguousContenders() (ambiguous []kv.KeyValue) {
 	view, _ := m.store.OpenView(0)
 	defer view.Close()
 	lastRevision := view.GetRevision()
-	if m.GetVersion() >= Version4 {
+	if m.GetVersion() >= VersionContenders {
 		m.readLeaseTable(func() { lastRevision = m.version4Revision })
 	}
 	view.Scan([]byte{0}, []byte{0}, func(stored kv.KeyValue) bool {

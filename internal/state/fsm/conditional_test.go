@@ -60,7 +60,7 @@ func TestConditionalWriteAppliesLikeItsTransaction(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	plain, prepared := newTestMachine(t), newTestMachine(t)
 	for _, m := range []*testMachine{plain, prepared} {
-		m.RaiseVersion(Version4)
+		m.RaiseVersion(VersionContenders)
 		m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 1})
 		m.applyRequest(&pb.LeaseGrantRequest{ID: 2, TTL: 1})
 		m.enableAuth()

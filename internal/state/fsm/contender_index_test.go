@@ -68,7 +68,7 @@ func TestContenderIndexAgreesWithScanOfAllKeys(t *testing.T) {
 				m = m.restoreCopy()
 			}
 			if step == 150 {
-				m.Apply(BuildVersionCommand(Version4), nil)
+				m.Apply(BuildVersionCommand(VersionContenders), nil)
 			}
 			requireEqual := func(name string, actual, expected []kv.KeyValue) {
 				if resultCounts[name] += len(expected); len(actual)+len(expected) > 0 && !reflect.DeepEqual(actual, expected) {
@@ -92,7 +92,7 @@ func TestContenderIndexAgreesWithScanOfAllKeys(t *testing.T) {
 					return other.CreateRevision < waiter.CreateRevision && other.IsContender(kv.GetQueuePrefix(waiter.Key))
 				})
 			}))
-			if m.GetVersion() < Version4 {
+			if m.GetVersion() < VersionContenders {
 				requireEqual("moved contenders", m.findMovedContenders(), m.scanLeasedKeys(m.isMovedContender))
 			}
 		}
@@ -126,7 +126,7 @@ func TestFinalizeAndMemberRemovalDoNotReadLeasedData(t *testing.T) {
 	if duration := measureFastestRun(func() { m.findMovedContenders() }); duration > maxDuration {
 		t.Errorf("findMovedContenders took %v, expected at most %v, a tenth of a scan", duration, maxDuration)
 	}
-	m.Apply(BuildVersionCommand(Version4), nil)
+	m.Apply(BuildVersionCommand(VersionContenders), nil)
 	m.createContender(3, 0xa1)
 	if duration := measureFastestRun(func() { m.findWaiters(0xa1) }); duration > maxDuration {
 		t.Errorf("findWaiters took %v, expected at most %v, a tenth of a scan", duration, maxDuration)

@@ -32,7 +32,7 @@ func (m *testMachine) requireContenders(expected ...string) {
 }
 
 func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
-	for version, expected := range map[Version][]string{Version3: {"n/3", "n/4"}, Version4: {"n/1", "n/2", "n/4"}} {
+	for version, expected := range map[Version][]string{VersionQuotas: {"n/3", "n/4"}, VersionContenders: {"n/1", "n/2", "n/4"}} {
 		m := newTestMachine(t)
 		m.RaiseVersion(version)
 		for id := range int64(5) {
@@ -53,7 +53,7 @@ func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
 // newVersion3Machine has the leases 1 to 5.
 func newVersion3Machine(t *testing.T) *testMachine {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version3)
+	m.RaiseVersion(VersionQuotas)
 	for id := range int64(5) {
 		m.applyRequest(&pb.LeaseGrantRequest{ID: id + 1, TTL: 10})
 	}
@@ -74,7 +74,7 @@ func (m *testMachine) createContender(leaseID int64, memberID uint64) {
 
 func TestContenderThatMovedBeforeVersion4IsRetained(t *testing.T) {
 	for _, raiseVersion := range []func(*testMachine){
-		func(m *testMachine) { m.Apply(BuildVersionCommand(Version4), nil) },
+		func(m *testMachine) { m.Apply(BuildVersionCommand(VersionContenders), nil) },
 		func(m *testMachine) { m.PrepareNewCluster(100, make([]byte, 32)) },
 	} {
 		m := newVersion3Machine(t)
@@ -129,7 +129,7 @@ func TestCompactionBetweenPassesKeepsMovedContenderInResponse(t *testing.T) {
 }
 
 func TestFailedCreationRewritesOnlyKeyOfLockService(t *testing.T) {
-	for version, expectedWriteCount := range map[Version]int64{Version3: 0, Version4: 1} {
+	for version, expectedWriteCount := range map[Version]int64{VersionQuotas: 0, VersionContenders: 1} {
 		m := newVersion3Machine(t)
 		m.RaiseVersion(version)
 		m.createContender(1, 0xa1)
@@ -163,7 +163,7 @@ func TestStockClientOwnsContenderDespitePlainPut(t *testing.T) {
 		"put before the acquisition": {buildPut("n/1", 1), buildStockAcquisition()},
 	} {
 		m := newVersion3Machine(t)
-		m.RaiseVersion(Version4)
+		m.RaiseVersion(VersionContenders)
 		m.createContender(1, 0xa1)
 		for _, request := range requests {
 			m.applyRequest(request)
@@ -179,7 +179,7 @@ func TestStockClientOwnsContenderDespitePlainPut(t *testing.T) {
 
 func TestComparisonOfRangeDoesNotRewriteContender(t *testing.T) {
 	m := newVersion3Machine(t)
-	m.RaiseVersion(Version4)
+	m.RaiseVersion(VersionContenders)
 	m.createContender(1, 0xa1)
 	expectedRevision, txn := m.store.GetRevision(), buildStockAcquisition()
 	txn.Compare[0].RangeEnd = []byte("n/2")
@@ -194,7 +194,7 @@ func TestTransactionThatMayWriteOrFailDoesNotRewriteContender(t *testing.T) {
 		expectedWriteCount int64
 	}{{buildPut("other", 0), 1}, {buildPut("other", 0x999), 0}, {&pb.RangeRequest{Key: []byte("other"), Revision: 1000}, 0}} {
 		m := newVersion3Machine(t)
-		m.RaiseVersion(Version4)
+		m.RaiseVersion(VersionContenders)
 		m.createContender(1, 0xa1)
 		expectedRevision := m.store.GetRevision() + testCase.expectedWriteCount
 		txn := buildTxn(buildPut("n/1", 1))
@@ -208,7 +208,7 @@ func TestTransactionThatMayWriteOrFailDoesNotRewriteContender(t *testing.T) {
 
 func TestMemberRemovalDeletesWaiterBehindRewrittenHolder(t *testing.T) {
 	m := newVersion3Machine(t)
-	m.Apply(BuildVersionCommand(Version4), nil)
+	m.Apply(BuildVersionCommand(VersionContenders), nil)
 	m.putWithLeases("n/1", 1, 1, 2)
 	m.createContender(3, 0xa1)
 	m.WithdrawWaiters(0xa1)
@@ -255,7 +255,7 @@ func TestContenderThatMovedBeforeFinalizeNeedsChoice(t *testing.T) {
 		}
 	}
 	requireAmbiguousKeys()
-	m.Apply(BuildVersionCommand(Version4), nil)
+	m.Apply(BuildVersionCommand(VersionContenders), nil)
 	m.putWithLeases("n/6", 1, 2)
 	requireAmbiguousKeys()
 
@@ -281,7 +281,7 @@ func TestContenderThatMovedBeforeFinalizeNeedsChoice(t *testing.T) {
 func TestMemberRemovalDeletesWaiterBehindRewrittenKeyOfVersion3(t *testing.T) {
 	m := newVersion3Machine(t)
 	m.putWithLeases("n/1", 1, 1)
-	m.Apply(BuildVersionCommand(Version4), nil)
+	m.Apply(BuildVersionCommand(VersionContenders), nil)
 	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
 	m.createContender(3, 0xa1)
 	m.WithdrawWaiters(0xa1)
@@ -293,7 +293,7 @@ func TestContenderAdoptionSucceedsWithExhaustedOverrunBudget(t *testing.T) {
 	for readCount := 1; readCount <= 2; readCount++ {
 		for _, ignoresValue := range []bool{false, true} {
 			m := newVersion3Machine(t)
-			m.RaiseVersion(Version4)
+			m.RaiseVersion(VersionContenders)
 			m.createContender(1, 0xa1)
 			expectedRevision, txn := m.store.GetRevision()+1, buildStockAcquisition()
 			txn.Success[0].GetRequestPut().IgnoreValue = ignoresValue

@@ -61,7 +61,7 @@ func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
 	if compare.Target != pb.Compare_CREATE || compare.Result != pb.Compare_EQUAL || compare.Number != 0 || put.Lease == 0 {
 		return
 	}
-	// No put records a kv.CreatorID before Version4.
+	// No put records a kv.CreatorID before VersionContenders.
 	switch current, isFound := e.transaction.Get(put.Key); {
 	case !isFound && kv.IsContenderKey(kv.GetQueuePrefix(put.Key), put.Key, put.Lease):
 		put.CreatorID = kv.ClientCreatorID

@@ -25,7 +25,7 @@ func applyInNextEntry(m *Machine, prefix []byte, kind command.Kind, request []by
 // newMachineWithDeferredTxn returns a function that applies a copy of one numbered transaction, which reads 100 keys between its writes.
 func newMachineWithDeferredTxn(t testing.TB) (*Machine, func(*Machine) Result) {
 	m := New()
-	m.RaiseVersion(Version3)
+	m.RaiseVersion(VersionQuotas)
 	encodeMessage := func(message proto.Message) []byte { return testutil.RequireResult(proto.Marshal(message))(t) }
 	applyInNextEntry(m, nil, command.KindRegisterSession, (&wire.Registration{Secret: 7}).Encode())
 	for index := range 100 {

@@ -78,8 +78,8 @@ func TestHashesDoNotDependOnSnapshotsOrProgressOfDeletions(t *testing.T) {
 func compareReplicas(t *testing.T, random *rand.Rand) {
 	const entryCount, finalizeIndex = 1000, 150
 	slow, restarting := &testMachine{Machine: NewWithStore(mvcc.NewForSimulation()), t: t}, newTestMachine(t)
-	slow.RaiseVersion(Version3)
-	restarting.RaiseVersion(Version3)
+	slow.RaiseVersion(VersionQuotas)
+	restarting.RaiseVersion(VersionQuotas)
 	number := wire.WriteNumber{SessionID: slow.sessions.Register(session.Name{}, 1, "", 0), Secret: 1}
 	restarting.sessions.Register(session.Name{}, 1, "", 0)
 	pendingCount := 0
@@ -90,7 +90,7 @@ func compareReplicas(t *testing.T, random *rand.Rand) {
 		}
 		encodedCommand := commandGenerator{random, slow}.drawCommand()
 		if owner := slow.sessions.FindSession(number); index == finalizeIndex {
-			encodedCommand = BuildVersionCommand(Version4)
+			encodedCommand = BuildVersionCommand(VersionContenders)
 		} else if owner != nil && random.IntN(2) == 0 {
 			number.Sequence = owner.GetNextSequence()
 			encodedCommand = append(command.AppendWriteNumber(nil, number), encodedCommand...)

@@ -11,7 +11,7 @@ func TestPermissionChangeReplacesDuplicateRangesFromVersion4(t *testing.T) {
 		version       Version
 		operation     auth.Operation
 		expectedCount int
-	}{{Version3, auth.RevokePermission, 2}, {Version4, auth.RevokePermission, 1}, {Version4, auth.GrantPermission, 2}} {
+	}{{VersionQuotas, auth.RevokePermission, 2}, {VersionContenders, auth.RevokePermission, 1}, {VersionContenders, auth.GrantPermission, 2}} {
 		m, permission := newTestMachine(t), auth.Permission{Key: []byte("a")}
 		m.RaiseVersion(test.version)
 		role := &auth.Role{Name: "imported", Permissions: []auth.Permission{permission, permission, {Key: []byte("b")}}}

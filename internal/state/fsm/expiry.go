@@ -25,7 +25,7 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 	}
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	if m.GetVersion() == Version1 {
+	if m.GetVersion() == VersionInitial {
 		m.expireLeasesAtVersion1(previousTime, logTime)
 		return
 	}
@@ -53,7 +53,7 @@ func (m *Machine) expireLease(expired *lease.Lease) Cost {
 
 // markLeaseIfLarge follows the attachment of a key. The mark spares expiry the reads that an exact key count needs during a range delete.
 func (m *Machine) markLeaseIfLarge(target *lease.Lease) {
-	if getPublishedCost(target) < minLargeLeaseCost || m.GetVersion() < Version4 || m.leases.IsLarge(target) {
+	if getPublishedCost(target) < minLargeLeaseCost || m.GetVersion() < VersionContenders || m.leases.IsLarge(target) {
 		return
 	}
 	if m.detachHiddenKeys(target); getPublishedCost(target) >= minLargeLeaseCost {

@@ -29,15 +29,15 @@ func (o Origin) addAncestors(clusterIDs ...uint64) *Origin {
 }
 
 // FindMaxHolderTTL returns the longest TTL of a lease that was renewed or held a contender.
-// Before Version5 no renewal left a record, so every lease counts.
+// Before VersionCoordination no renewal left a record, so every lease counts.
 func (m *Machine) FindMaxHolderTTL() time.Duration {
 	maxSeconds := m.maxHolderTTLSeconds
-	if m.GetVersion() < Version5 {
+	if m.GetVersion() < VersionCoordination {
 		for target := range m.leases.VisitLeases {
 			maxSeconds = max(maxSeconds, target.TTLSeconds)
 		}
 	}
-	// A contender can be older than Version5.
+	// A contender can be older than VersionCoordination.
 	for _, stored := range m.listLeasedKeysAndContenders() {
 		if stored.Lease != 0 && coord.IsContender(&stored) {
 			maxSeconds = max(maxSeconds, m.leases.Peek(stored.Lease).TTLSeconds)

@@ -124,7 +124,7 @@ func TestRestoreDelayRefusesOnlyNewLeasedKeys(t *testing.T) {
 
 func TestMaxHolderTTLCountsRenewedLeasesAndContenders(t *testing.T) {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version4)
+	m.RaiseVersion(VersionContenders)
 	requireMaxTTL := func(expectedSeconds int64) {
 		t.Helper()
 		if actual := m.restoreCopy().FindMaxHolderTTL(); actual != time.Duration(expectedSeconds)*time.Second {
@@ -137,7 +137,7 @@ func TestMaxHolderTTLCountsRenewedLeasesAndContenders(t *testing.T) {
 	m.putWithLeases("cache", 5)
 	m.putWithLeases("job/1", 1)
 	requireMaxTTL(500)
-	m.RaiseVersion(Version5)
+	m.RaiseVersion(VersionCoordination)
 	requireMaxTTL(100)
 	for index, useLease := range []func(){
 		func() { m.renewLease(2) },

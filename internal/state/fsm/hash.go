@@ -22,12 +22,12 @@ func (m *Machine) GetHash() uint64 {
 // It is equal on all replicas at one applied index, however far each has completed a range delete.
 func (m *Machine) GetPartialHash() uint64 {
 	return m.changeHash ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
-		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.costBuckets.expiry<<1^m.costBuckets.overrun<<32) ^
+		uint64(m.GetVersion()-VersionInitial) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.costBuckets.expiry<<1^m.costBuckets.overrun<<32) ^
 		m.hashRestoreState() ^ m.locks.GetHash() ^ m.lockCalls.GetHash()
 }
 
 func (m *Machine) hashChange(first, second, third uint64) {
-	if m.GetVersion() >= Version4 {
+	if m.GetVersion() >= VersionContenders {
 		var data [24]byte
 		binary.LittleEndian.PutUint64(data[0:], first)
 		binary.LittleEndian.PutUint64(data[8:], second)

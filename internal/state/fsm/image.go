@@ -37,7 +37,7 @@ const (
 	version4RevisionSection
 	changeHashSection
 	largeLeaseSection
-	// The sections of Version5 follow.
+	// The sections of VersionCoordination follow.
 	restoreSection
 	lockSection
 	leaseLockStateSection
@@ -46,16 +46,16 @@ const (
 )
 
 func countSections(version Version) int {
-	if version == Version1 {
+	if version == VersionInitial {
 		return authSection + 1
 	}
-	if version == Version2 {
+	if version == VersionSessions {
 		return costBucketSection + 1
 	}
-	if version == Version3 {
+	if version == VersionQuotas {
 		return quotaSection + 1
 	}
-	if version == Version4 {
+	if version == VersionContenders {
 		return largeLeaseSection + 1
 	}
 	return sectionCount
@@ -135,8 +135,8 @@ func (m *Machine) Restore(image kv.Image) error {
 		return fmt.Errorf("restore state machine: metadata has %d bytes, expected at least %d", len(metadata), imageHeaderBytes)
 	}
 	version := Version(metadata[0])
-	if version < Version1 || version > NewestVersion {
-		return fmt.Errorf("restore state machine: cluster version is %d, but this release supports %d to %d", version, Version1, NewestVersion)
+	if version < VersionInitial || version > NewestVersion {
+		return fmt.Errorf("restore state machine: cluster version is %d, but this release supports %d to %d", version, VersionInitial, NewestVersion)
 	}
 	var sections [sectionCount][]byte
 	remaining := metadata[imageHeaderBytes:]
@@ -173,7 +173,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	m.version.Store(uint32(version))
-	if version < Version4 {
+	if version < VersionContenders {
 		return m.indexRestoredMoves()
 	}
 	return nil

@@ -39,7 +39,7 @@ func isLeaseFull(target *lease.Lease, added attachments) bool {
 }
 
 func (m *Machine) canAttachKey(target *lease.Lease, key []byte) bool {
-	if !isLeaseFull(target, attachments{}) || m.GetVersion() == Version1 {
+	if !isLeaseFull(target, attachments{}) || m.GetVersion() == VersionInitial {
 		return true
 	}
 	m.detachHiddenKeys(target)

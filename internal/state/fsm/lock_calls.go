@@ -161,7 +161,7 @@ func (m *Machine) wasGranted(key lockcall.Key, revision int64) bool {
 
 // applyLeave needs no caller, because the secret proves that the calls are the sender's.
 func (m *Machine) applyLeave(message []byte) error {
-	if m.GetVersion() < Version5 {
+	if m.GetVersion() < VersionCoordination {
 		return ErrUpgradeNotFinalized
 	}
 	var request lockcallpb.LeaveRequest

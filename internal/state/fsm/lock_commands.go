@@ -17,7 +17,7 @@ import (
 	"quorate/internal/wire/lockcallpb"
 )
 
-// ErrUpgradeNotFinalized means that a call of the Coordination service needs Version5.
+// ErrUpgradeNotFinalized means that a call of the Coordination service needs VersionCoordination.
 var ErrUpgradeNotFinalized = newFailure(coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED,
 	"this call needs cluster version 5: upgrade all replicas, and run `quorate upgrade finalize`")
 
@@ -36,7 +36,7 @@ func newFailure(reason coordinationpb.Failure_Reason, message string) error {
 
 // applyCoordination applies a command of the Coordination service.
 func (m *Machine) applyCoordination(c *command.Decoded) error {
-	if m.GetVersion() < Version5 {
+	if m.GetVersion() < VersionCoordination {
 		return ErrUpgradeNotFinalized
 	}
 	m.totalCost += contenderCost

@@ -26,7 +26,7 @@ const (
 
 // touchName makes grantTouchedNames inspect name, which must stay valid until then.
 func (m *Machine) touchName(name []byte) {
-	if m.GetVersion() >= Version5 {
+	if m.GetVersion() >= VersionCoordination {
 		m.touchedNames = append(m.touchedNames, name)
 	}
 }

@@ -16,10 +16,10 @@ import (
 
 const lockTestTTLSeconds = 10
 
-// newLockMachine returns a machine at Version5 with the leases 1 to 5.
+// newLockMachine returns a machine at VersionCoordination with the leases 1 to 5.
 func newLockMachine(t testing.TB) *testMachine {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version5)
+	m.RaiseVersion(VersionCoordination)
 	for leaseID := int64(1); leaseID <= 5; leaseID++ {
 		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: lockTestTTLSeconds})
 	}

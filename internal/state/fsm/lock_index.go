@@ -117,12 +117,12 @@ func (m *Machine) indexPlainPut(previous *kv.KeyValue, request *wire.PutRequest)
 		}
 		return
 	}
-	if m.GetVersion() < Version4 {
+	if m.GetVersion() < VersionContenders {
 		m.movedContenders[m.store.FindKeyID(request.Key)] = struct{}{}
 	}
 	contender := m.locks.Find(previous)
 	if current := m.store.GetUncommitted(request.Key); !coord.IsContender(&current) {
-		// Before Version4, a contender leaves its queue with its lease.
+		// Before VersionContenders, a contender leaves its queue with its lease.
 		m.locks.Remove(contender)
 		return
 	}
@@ -159,7 +159,7 @@ func (m *Machine) prepareDeletion(transaction *mvcc.Transaction, key, end []byte
 	case len(end) == 0:
 		record, _ := transaction.Get(key)
 		m.recordDeletion(&record)
-	case m.GetVersion() < Version5:
+	case m.GetVersion() < VersionCoordination:
 	case transaction.Count(key, end) <= maxChargedDeleteCount:
 		transaction.Scan(key, end, func(record kv.KeyValue) bool {
 			m.recordDeletion(&record)
@@ -222,7 +222,7 @@ func (m *Machine) prepareLeaseDeletion(leaseID int64) (cost Cost) {
 	}
 	for contender := range m.skipDeleted(m.locks.ScanLease(leaseID, coord.Position{})) {
 		m.forgetContender(contender)
-		if m.GetVersion() >= Version5 {
+		if m.GetVersion() >= VersionCoordination {
 			cost += contenderCost
 		}
 	}

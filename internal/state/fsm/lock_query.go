@@ -137,7 +137,7 @@ func (q *Query) collectContenders(
 ) (*contenderPage, error) {
 	e := &q.executor
 	switch {
-	case e.machine.GetVersion() < Version5:
+	case e.machine.GetVersion() < VersionCoordination:
 		return nil, ErrUpgradeNotFinalized
 	case len(request.Name) == 0 && request.Lease == 0:
 		return nil, errNoSelection

@@ -14,7 +14,7 @@ const coordinationCost = 2 * (operationCost + contenderCost)
 
 // PrepareCoordination is PreparePut for the request of a kind from KindAcquire to KindJoinLockCall.
 func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write, error) {
-	if m.GetVersion() < Version5 {
+	if m.GetVersion() < VersionCoordination {
 		return Write{}, ErrUpgradeNotFinalized
 	}
 	var err error

@@ -108,7 +108,7 @@ func TestClientKeysAreExclusiveAndNeverWritten(t *testing.T) {
 
 func TestMovedAndPermanentContendersOfVersion4KeepTheirPositions(t *testing.T) {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version4)
+	m.RaiseVersion(VersionContenders)
 	for leaseID := int64(1); leaseID <= 3; leaseID++ {
 		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: lockTestTTLSeconds})
 	}
@@ -116,7 +116,7 @@ func TestMovedAndPermanentContendersOfVersion4KeepTheirPositions(t *testing.T) {
 	m.putWithLeases("a/1", 1, 2)
 	m.requireFailure(buildAcquire("a", 3), coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED)
 	m = m.restoreCopy()
-	m.Apply(BuildVersionCommand(Version5), nil)
+	m.Apply(BuildVersionCommand(VersionCoordination), nil)
 	m.acquireLock("a", 3)
 	m.applyRequest(&pb.LeaseRevokeRequest{ID: 1})
 	m.requireQueue("a", "a/2:granted a/1:waiting a/3:waiting")

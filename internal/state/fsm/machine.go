@@ -82,7 +82,7 @@ type Machine struct {
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
 	locks               *coord.Table
-	// movedContenders holds, before Version4, every key with a retained event that changed the lease of a contender.
+	// movedContenders holds, before VersionContenders, every key with a retained event that changed the lease of a contender.
 	// It may hold further keys, which differ between replicas.
 	movedContenders map[mvcc.KeyID]struct{}
 	callers         callerTable
@@ -92,11 +92,11 @@ type Machine struct {
 	lockCalls       *lockcall.Table
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
-	// version4Revision is the revision at which the cluster version became Version4.
+	// version4Revision is the revision at which the cluster version became VersionContenders.
 	version4Revision int64
-	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since Version4.
+	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since VersionContenders.
 	changeHash uint64
-	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since Version5.
+	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since VersionCoordination.
 	maxHolderTTLSeconds int64
 
 	// MemberIDs is the membership before the current entry. The caller of BeginEntry sets it, and an image does not hold it.
@@ -140,7 +140,7 @@ func NewWithStore(store *mvcc.Store) *Machine {
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.origin.Store(&Origin{})
-	machine.RaiseVersion(Version1)
+	machine.RaiseVersion(VersionInitial)
 	machine.executor.bindMachine(machine)
 	return machine
 }
@@ -352,7 +352,7 @@ func (m *Machine) applyAuthChange(request []byte) error {
 	if err != nil {
 		return wire.ErrMalformed
 	}
-	change.RemovesDuplicates = m.GetVersion() >= Version4
+	change.RemovesDuplicates = m.GetVersion() >= VersionContenders
 	next, err := m.GetAuthState().ApplyChange(change)
 	if err != nil {
 		return err

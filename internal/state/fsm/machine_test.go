@@ -190,8 +190,8 @@ func TestReplicasAgree(t *testing.T) {
 	first, second := newTestMachine(t), newTestMachine(t)
 	for step := range 30000 {
 		if step == 15000 {
-			first.RaiseVersion(Version2)
-			second.RaiseVersion(Version2)
+			first.RaiseVersion(VersionSessions)
+			second.RaiseVersion(VersionSessions)
 		}
 		command := first.buildCommand(generateWrite(random))
 		if random.IntN(10) == 0 {

@@ -19,7 +19,7 @@ func (m *Machine) appendOutcomeOwner(buffer []byte, c *command.Decoded, result *
 	if c.Condition.Kind != 0 {
 		responseKind = command.KindTxn
 	}
-	if len(c.Name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
+	if len(c.Name) == 0 || m.GetVersion() < VersionContenders || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
 		return buffer
 	}
 	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.Name)

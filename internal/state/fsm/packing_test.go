@@ -18,7 +18,7 @@ import (
 func buildLockCommands(t testing.TB) [][]byte {
 	const leaseID = 0x1122334455667788
 	m, number := newTestMachine(t), wire.WriteNumber{SessionID: 5, Secret: 0xaaaaaaaaaaaaaaaa, Sequence: 9, FirstUnanswered: 7}
-	m.RaiseVersion(Version3)
+	m.RaiseVersion(VersionQuotas)
 	m.caller = auth.Identity{Name: "host-1.a", CredentialVersion: 4}
 	acquire, release := buildTxn(&pb.PutRequest{Key: []byte("lock/1"), Value: []byte("v"), Lease: leaseID}), buildTxn(&pb.DeleteRangeRequest{Key: []byte("lock/2")})
 	acquire.Compare, acquire.Failure = []*pb.Compare{{Key: []byte("lock/1"), Target: pb.Compare_CREATE}}, buildTxn(&pb.RangeRequest{Key: []byte("lock/1")}).Success

@@ -58,7 +58,7 @@ func TestBatchesMatchSingleCommandsAcrossAuthAndSessionChanges(t *testing.T) {
 		name, number := names[random.IntN(len(names))], wire.WriteNumber{SessionID: 1 + random.Uint64N(20), Secret: random.Uint64N(2)}
 		switch choice := random.IntN(1000); {
 		case choice == 0:
-			return BuildVersionCommand(Version2)
+			return BuildVersionCommand(VersionSessions)
 		case choice < 4:
 			return command.Append(nil, command.KindRegisterSession, auth.Identity{Name: auth.RootName}, binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{byte(choice)}, 16), number.Secret))
 		case choice < 40:

@@ -23,7 +23,7 @@ const (
 	maxCountSteps     = 16
 )
 
-// BuildQuotaCommand returns the command that sets limit. It needs Version3.
+// BuildQuotaCommand returns the command that sets limit. It needs VersionQuotas.
 func BuildQuotaCommand(identity auth.Identity, limit quota.Limit) []byte {
 	return command.Append(nil, command.KindSetQuota, identity, append(binary.AppendUvarint(nil, uint64(limit.LimitBytes)), limit.Prefix...))
 }
@@ -31,7 +31,7 @@ func BuildQuotaCommand(identity auth.Identity, limit quota.Limit) []byte {
 func (m *Machine) applySetQuota(request []byte) error {
 	scanner := wire.Scanner{Remaining: request}
 	limitBytes := int64(scanner.ReadVarint())
-	if scanner.IsMalformed || m.GetVersion() < Version3 {
+	if scanner.IsMalformed || m.GetVersion() < VersionQuotas {
 		return wire.ErrMalformed
 	}
 	return m.quotas.SetLimit(quota.Limit{Prefix: bytes.Clone(scanner.Remaining), LimitBytes: limitBytes})

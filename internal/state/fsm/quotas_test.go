@@ -22,7 +22,7 @@ func buildLimitCommand(prefix string, limitBytes int64) []byte {
 
 func TestQuotaRefusesOnlyGrowthOfItsPrefix(t *testing.T) {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version3)
+	m.RaiseVersion(VersionQuotas)
 	buildSizedPut := func(key string, liveBytes int) *pb.PutRequest {
 		return &pb.PutRequest{Key: []byte(key), Value: make([]byte, liveBytes-64-len(key))}
 	}
@@ -55,8 +55,8 @@ func TestQuotaRefusesOnlyGrowthOfItsPrefix(t *testing.T) {
 // One machine completes large deletes at once and restarts from images. The other leaves them pending.
 func TestQuotaUseIsExactAndIndependentOfLocalTiming(t *testing.T) {
 	lazy, eager, random := newTestMachine(t), newTestMachine(t), rand.New(rand.NewPCG(1, 2))
-	lazy.RaiseVersion(Version3)
-	eager.RaiseVersion(Version3)
+	lazy.RaiseVersion(VersionQuotas)
+	eager.RaiseVersion(VersionQuotas)
 	formatKey := func(index int) string { return fmt.Sprintf("%05d", index) }
 	var refusalCount, recountCount, exactCount int
 	applyCommand := func(command []byte) {
@@ -118,7 +118,7 @@ func BenchmarkQuotas(b *testing.B) {
 	for _, quotaCount := range []int{0, 1, quota.MaxQuotaCount} {
 		b.Run(fmt.Sprint(quotaCount), func(b *testing.B) {
 			m := buildFleetMachine(b, fleetLeaseCount, false)
-			m.RaiseVersion(Version3)
+			m.RaiseVersion(VersionQuotas)
 			for index := range quotaCount {
 				m.Apply(buildLimitCommand(fmt.Sprintf("a/%.0d", index), 1<<40), nil)
 			}

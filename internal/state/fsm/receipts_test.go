@@ -99,7 +99,7 @@ func TestFormerSigningKeyCannotDeleteHolderOfEarlierProxy(t *testing.T) {
 	requireFormerReceiptIsRefused(t, newNewestMachine(t), wire.AppendExtension(nil, wire.ReceiptField, 1))
 }
 
-// requireFormerReceiptIsRefused writes a holder's key with putExtensions, and then replaces the signing key at Version4.
+// requireFormerReceiptIsRefused writes a holder's key with putExtensions, and then replaces the signing key at VersionContenders.
 func requireFormerReceiptIsRefused(t *testing.T, m *testMachine, putExtensions []byte) {
 	key := []byte("holder/1a")
 	m.caller = auth.Identity{Name: auth.RootName}
@@ -110,7 +110,7 @@ func requireFormerReceiptIsRefused(t *testing.T, m *testMachine, putExtensions [
 	put.ProtoReflect().SetUnknown(putExtensions)
 	m.applyRequest(put)
 	revision := m.store.GetRevision()
-	m.RaiseVersion(Version4)
+	m.RaiseVersion(VersionContenders)
 	m.changeAuth(auth.Change{Operation: auth.RotateSigningKey, SigningKey: []byte("second key")})
 	if m.VerifyReceipt(leaked.SignReceipt(key, revision), key, revision) {
 		t.Error("the former signing key authorizes the deletion of the holder's key")
@@ -121,7 +121,7 @@ func TestRevocationEndsTokensFromBeforeUpgrade(t *testing.T) {
 	revocation := auth.Change{Operation: auth.RevokeCertificate, Fingerprint: "host"}
 	for _, revokesFirst := range []bool{false, true} {
 		m := newTestMachine(t)
-		m.version.Store(uint32(Version3))
+		m.version.Store(uint32(VersionQuotas))
 		m.caller = auth.Identity{Name: auth.RootName}
 		m.changeAuth(authEnablingChanges...)
 		isValid := func(issuer *auth.State) bool {
@@ -132,7 +132,7 @@ func TestRevocationEndsTokensFromBeforeUpgrade(t *testing.T) {
 		if revokesFirst {
 			m.changeAuth(revocation)
 		}
-		m.Apply(BuildVersionCommand(Version4), nil)
+		m.Apply(BuildVersionCommand(VersionContenders), nil)
 		afterUpgrade := m.GetAuthState()
 		if isValid(beforeUpgrade) == revokesFirst {
 			t.Errorf("revokesFirst is %v, and so is the validity of an earlier token after the upgrade", revokesFirst)

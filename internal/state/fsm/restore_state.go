@@ -62,7 +62,7 @@ func (m *Machine) checkAttachment(target *lease.Lease, key []byte) error {
 
 // recordHolderLease notes that target may protect a lock, so that a restore of this state waits for its TTL.
 func (m *Machine) recordHolderLease(target *lease.Lease) {
-	if target.TTLSeconds > m.maxHolderTTLSeconds && m.GetVersion() >= Version5 {
+	if target.TTLSeconds > m.maxHolderTTLSeconds && m.GetVersion() >= VersionCoordination {
 		m.maxHolderTTLSeconds = target.TTLSeconds
 	}
 }
@@ -107,7 +107,7 @@ func (m *Machine) decodeRestoreState(data []byte) error {
 
 // hashRestoreState omits the ancestors, which affect no command, so that a backup has the hash of its cluster.
 func (m *Machine) hashRestoreState() uint64 {
-	if m.GetVersion() < Version5 {
+	if m.GetVersion() < VersionCoordination {
 		return 0
 	}
 	return xxh3.Hash(encodeRestoreState(m.maxHolderTTLSeconds, &Origin{DelayEnd: m.GetOrigin().DelayEnd}))

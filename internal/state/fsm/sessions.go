@@ -72,7 +72,7 @@ func (m *Machine) appendOutcome(buffer []byte, result *Result) []byte {
 		return wire.AppendStatus(buffer, result.Err)
 	case result.Deferred == nil && len(result.Response) <= session.MaxOutcomeBytes:
 		return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
-	case result.Deferred != nil && m.GetVersion() >= Version3:
+	case result.Deferred != nil && m.GetVersion() >= VersionQuotas:
 		// A partial response alone can have MaxOutcomeBytes.
 		const maxBytes = 4 * session.MaxOutcomeBytes
 		buffer = binary.AppendUvarint(append(buffer, deferredOutcomeMarker), uint64(result.Revision))
@@ -104,12 +104,12 @@ func (m *Machine) applyRegistration(userName string, request []byte) error {
 	decoded, err := wire.DecodeRegistration(request)
 	var id uint64
 	switch {
-	case err != nil || (decoded.HasRun && m.GetVersion() < Version3):
+	case err != nil || (decoded.HasRun && m.GetVersion() < VersionQuotas):
 		return wire.ErrMalformed
-	case m.GetVersion() < Version3:
+	case m.GetVersion() < VersionQuotas:
 		id = m.sessions.Register(decoded.SocketName, decoded.Secret, userName, m.GetLogTime())
 	default:
-		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID, KeepsFormerName: m.GetVersion() >= Version4}
+		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID, KeepsFormerName: m.GetVersion() >= VersionContenders}
 		id = m.sessions.RegisterRun(run, decoded.Secret, userName, m.GetLogTime())
 	}
 	m.executor.response = binary.AppendUvarint(m.executor.response, id)

@@ -9,7 +9,7 @@ import (
 
 func TestSnapshotKeepsUnexpiredTokenExtensions(t *testing.T) {
 	source, restored := New(), New()
-	source.RaiseVersion(Version2)
+	source.RaiseVersion(VersionSessions)
 	short := auth.Claims{Identity: auth.Identity{Name: "alice", CredentialVersion: 3}, Expiry: time.Second}
 	long := auth.Claims{Identity: short.Identity, Expiry: 2 * time.Second}
 	otherUser := auth.Claims{Identity: auth.Identity{Name: "bob", CredentialVersion: 3}, Expiry: long.Expiry}

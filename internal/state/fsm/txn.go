@@ -14,7 +14,7 @@ func (m *Machine) applyTxn(c *command.Decoded) error {
 	if !c.IsTxnDecoded {
 		request = &m.txn
 		decode := request.Decode
-		if m.GetVersion() == Version1 {
+		if m.GetVersion() == VersionInitial {
 			decode = request.DecodeVersion1
 		}
 		if err := decode(c.Request); err != nil {
@@ -41,7 +41,7 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 		source = e.transaction
 	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
-	e.plan.isOpen = e.transaction != nil && e.machine.GetVersion() >= Version4
+	e.plan.isOpen = e.transaction != nil && e.machine.GetVersion() >= VersionContenders
 	err := e.planTxn(source, request)
 	if e.plan.isOpen {
 		err = e.closePlan(err)

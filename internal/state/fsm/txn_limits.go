@@ -64,7 +64,7 @@ func (e *executor) checkPlannedGrowth() error {
 // checkQuotas may continue a count. That leaves enough of the budget for overruns to let any other write reach MaxWriteCost.
 func (e *executor) checkQuotas(key []byte) error {
 	m := e.machine
-	if m.GetVersion() >= Version4 {
+	if m.GetVersion() >= VersionContenders {
 		maxCost := min(countStepKeyCount, m.costBuckets.getFreeOverrunCost()-MaxWriteCost) - e.quotaCountCost
 		keyCount, err := m.quotas.ResolveReservations(e.transaction, key, int(min(maxCost, e.remainingCost)))
 		e.quotaCountCost += Cost(keyCount)

@@ -144,7 +144,7 @@ func expireBehindLargeLeases(t *testing.T) *testMachine {
 func TestLargeLeaseOfVersion3IsMarked(t *testing.T) {
 	t.Parallel()
 	for name, raiseVersion := range map[string]func(*testMachine){
-		"finalize": func(m *testMachine) { m.Apply(BuildVersionCommand(Version4), nil) },
+		"finalize": func(m *testMachine) { m.Apply(BuildVersionCommand(VersionContenders), nil) },
 		"restore":  func(m *testMachine) { m.PrepareNewCluster(10_000, make([]byte, 32)) },
 	} {
 		var hashes []uint64

@@ -15,18 +15,18 @@ import (
 type Version uint32
 
 const (
-	// Version1 applies to a log until an entry raises the version. Versions 1 to 3 are only replayed, and never served.
-	Version1 Version = 1
-	// Version2 adds write sessions, and limits on the cost of a write and on the keys of a lease.
-	Version2 Version = 2
-	// Version3 adds prefix quotas, revoked certificates, and sessions that only their own users can end.
-	Version3 Version = 3
-	// Version4 decides at a key's creation whether it is a lock's contender, and hashes every change.
-	Version4 Version = 4
-	// Version5 grants locks in apply, and adds lease epochs, unrenewable leases and the rules of a restore.
-	Version5 Version = 5
+	// VersionInitial applies to a log until an entry raises the version. Versions 1 to 3 are only replayed, and never served.
+	VersionInitial Version = 1
+	// VersionSessions adds write sessions, and limits on the cost of a write and on the keys of a lease.
+	VersionSessions Version = 2
+	// VersionQuotas adds prefix quotas, revoked certificates, and sessions that only their own users can end.
+	VersionQuotas Version = 3
+	// VersionContenders decides at a key's creation whether it is a lock's contender, and hashes every change.
+	VersionContenders Version = 4
+	// VersionCoordination grants locks in apply, and adds lease epochs, unrenewable leases and the rules of a restore.
+	VersionCoordination Version = 5
 	// NewestVersion is the highest version that this release supports, and that of a new cluster.
-	NewestVersion = Version5
+	NewestVersion = VersionCoordination
 )
 
 // GetVersion returns the cluster version at the applied index. Any goroutine may call it.
@@ -39,7 +39,7 @@ func (m *Machine) RaiseVersion(version Version) {
 	if version > NewestVersion {
 		panic(fmt.Sprintf("cluster version is %d, but this release supports at most %d: run a newer release", version, NewestVersion))
 	}
-	if m.GetVersion() < Version4 && version >= Version4 {
+	if m.GetVersion() < VersionContenders && version >= VersionContenders {
 		m.version4Revision = m.store.GetRevision()
 	}
 	m.version.Store(uint32(max(version, m.GetVersion())))
@@ -57,14 +57,14 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 		return wire.ErrMalformed
 	}
 	previous := m.GetVersion()
-	if previous < Version4 && Version(version) >= Version4 {
+	if previous < VersionContenders && Version(version) >= VersionContenders {
 		// Readers rely on the status as soon as they see the version.
 		m.retainContenders(m.findMovedContenders())
 	}
-	if previous < Version5 && Version(version) >= Version5 {
+	if previous < VersionCoordination && Version(version) >= VersionCoordination {
 		m.retainChosenContenders(request[size:])
 	}
-	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
+	if m.RaiseVersion(Version(version)); previous < VersionContenders && m.GetVersion() >= VersionContenders {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
 		m.markLargeLeases()
 	}

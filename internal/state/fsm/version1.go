@@ -5,7 +5,7 @@ import "time"
 // This file has the rules that only the log of release 0.1 needs. That log also has no limit on the cost of a write or
 // on the keys of a lease, and wire.TxnRequest.DecodeVersion1 decodes its transactions.
 
-// Version1 expires one lease per timePerExpiry of log time, but 1 to MaxExpiriesPerEntry in an entry.
+// VersionInitial expires one lease per timePerExpiry of log time, but 1 to MaxExpiriesPerEntry in an entry.
 const (
 	MaxExpiriesPerEntry = 512
 	timePerExpiry       = 18 * time.Microsecond

@@ -9,10 +9,10 @@ import (
 
 // This file converts the state of releases 0.1 to 0.3, in which a contender left its queue with its lease.
 
-// findMovedContenders returns the contenders that a put has moved to another lease before Version4,
+// findMovedContenders returns the contenders that a put has moved to another lease before VersionContenders,
 // and none from then on.
 func (m *Machine) findMovedContenders() []kv.KeyValue {
-	if m.GetVersion() >= Version4 {
+	if m.GetVersion() >= VersionContenders {
 		return nil
 	}
 	return m.collectLeasedKeys(maps.Keys(m.movedContenders), m.isMovedContender)
@@ -31,7 +31,7 @@ func (m *Machine) indexRestoredMoves() error {
 	})
 }
 
-// isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its
+// isMovedContender reports whether keyValue, from before VersionContenders, has a lease and was a contender in its
 // oldest retained version. Any goroutine may call it.
 // The result determines how the entry that raises the cluster version to 4 applies.
 func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
@@ -43,12 +43,12 @@ func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
 }
 
 // IsUnmarkedContender reports whether keyValue lacks kv.ContenderRetained only because
-// the cluster version is below Version4.
+// the cluster version is below VersionContenders.
 func (m *Machine) IsUnmarkedContender(keyValue *kv.KeyValue) bool {
-	return m.GetVersion() < Version4 && m.isMovedContender(keyValue)
+	return m.GetVersion() < VersionContenders && m.isMovedContender(keyValue)
 }
 
-// markLargeLeases covers the keys that were attached before Version4. The caller holds leaseMutex.
+// markLargeLeases covers the keys that were attached before VersionContenders. The caller holds leaseMutex.
 func (m *Machine) markLargeLeases() {
 	var ids []int64
 	for target := range m.leases.VisitLeases {

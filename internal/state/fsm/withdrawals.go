@@ -12,7 +12,7 @@ import (
 // A key with a predecessor has not been granted. A rewritten key stays, because another call of its lease may wait on it.
 // Every replica must call it for the entry that removes the member.
 func (m *Machine) WithdrawWaiters(memberID uint64) {
-	if m.GetVersion() < Version4 {
+	if m.GetVersion() < VersionContenders {
 		return
 	}
 	m.leaseMutex.Lock()
@@ -30,7 +30,7 @@ func (m *Machine) WithdrawWaiters(memberID uint64) {
 // isPutOfRemovedMember reports whether put belongs to a Lock or Campaign call on a replica that is not in MemberIDs, and so cannot withdraw it.
 // Only a proxy asks for a receipt, and its kv.CreatorID names no member.
 func (m *Machine) isPutOfRemovedMember(put *wire.PutRequest) bool {
-	return put.CreatorID.HasMemberBits() && !put.ReturnsReceipt && m.GetVersion() >= Version4 &&
+	return put.CreatorID.HasMemberBits() && !put.ReturnsReceipt && m.GetVersion() >= VersionContenders &&
 		len(m.MemberIDs) > 0 && !slices.ContainsFunc(m.MemberIDs, put.CreatorID.IsServedBy)
 }
 

@@ -97,7 +97,7 @@ func (e *executor) executePut(request *wire.PutRequest) {
 		e.scanOrDefer(wire.OperationPut, &wire.RangeRequest{Key: request.Key})
 	}
 	var previous kv.KeyValue
-	if e.machine.GetVersion() >= Version4 {
+	if e.machine.GetVersion() >= VersionContenders {
 		creatorID := request.CreatorID
 		if request.ReturnsReceipt && creatorID == 0 {
 			creatorID = kv.ReceiptOnlyCreatorID

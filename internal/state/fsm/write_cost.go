@@ -71,7 +71,7 @@ func getLeaseKeysCost(keyCount, keyBytes int64) Cost {
 func (m *Machine) applyLimitedWrite(c *command.Decoded) (err error) {
 	estimate := c.Estimate
 	e, limit := &m.executor, min(MaxWriteCost, estimate+m.costBuckets.getFreeOverrunCost())
-	if m.GetVersion() == Version1 {
+	if m.GetVersion() == VersionInitial {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
 	e.remainingCost, e.unusedWriteCost, e.quotaCountCost = limit, limit, 0

@@ -17,7 +17,7 @@ import (
 
 func newVersion2Machine(t testing.TB) *testMachine {
 	m := newTestMachine(t)
-	m.RaiseVersion(Version2)
+	m.RaiseVersion(VersionSessions)
 	return m
 }
 
@@ -37,7 +37,7 @@ func TestCostlyWriteChangesNothing(t *testing.T) {
 	m := newTestMachine(t)
 	m.loadLargeRange(1)
 	m.applyRequest(&pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<20)})
-	m.RaiseVersion(Version2)
+	m.RaiseVersion(VersionSessions)
 	for _, request := range []*pb.TxnRequest{compares, copies, deletes} {
 		m.requireRefusal(request, ErrWriteTooCostly)
 	}

@@ -13,7 +13,7 @@ import (
 
 // Command describes a unary method whose request fsm.Machine.PrepareCoordination validates, and whose
 // response apply builds.
-// Replicas and proxies serve every element of commands. They need VersionCoordination and fsm.Version5.
+// Replicas and proxies serve every element of commands. They need VersionCoordination and fsm.VersionCoordination.
 type Command struct {
 	Method string
 	// AddsData subjects the command to the database quota, and lets an overloaded process refuse it first.
