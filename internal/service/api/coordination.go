@@ -72,7 +72,8 @@ func (b *Backend) repeatCheckAfterBarrier(
 	}))
 }
 
-// errLoggedNotFinalized is the outcome of a numbered Command below fsm.VersionCoordination, whose log has no status details.
+// errLoggedNotFinalized is the outcome of a numbered Command below fsm.VersionCoordination,
+// whose log has no status details.
 var errLoggedNotFinalized = wire.RemoveStatusDetails(fsm.ErrUpgradeNotFinalized)
 
 // restoreStatusDetails adds the details that a logged refusal lacks.

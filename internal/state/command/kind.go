@@ -39,7 +39,7 @@ const (
 	KindConditionalWrite                 // a condition, and the request of its put or delete
 	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind
 	KindSetQuota                         // the limit in bytes (varint), and the prefix
-	KindAcquire                          // coordinationpb.AcquireRequest. This kind and all later ones need VersionCoordination
+	KindAcquire                          // coordinationpb.AcquireRequest. From here on, kinds need cluster version 5
 	KindRelease                          // coordinationpb.ReleaseRequest
 	KindProclaim                         // coordinationpb.ProclaimRequest
 	KindTransfer                         // coordinationpb.TransferRequest

@@ -51,7 +51,7 @@ func HasContenderName(keyValue *kv.KeyValue) bool {
 		kv.ParseContenderLease(keyValue.Key) != 0
 }
 
-// ListAmbiguousContenders returns, without their values, the keys from before VersionContenders that may hold a lock but are in
+// ListAmbiguousContenders returns, without their values, the keys from before version 4 that may hold a lock but are in
 // no queue: those with a lease whose creation is compacted, and former contenders without a lease.
 // It reads all keys. Any goroutine may call it, but not during the entry that raises the cluster version to 4.
 func (m *Machine) ListAmbiguousContenders() (ambiguous []kv.KeyValue) {

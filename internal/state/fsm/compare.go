@@ -19,7 +19,8 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 		return false
 	}
 	if len(compare.End) == 0 {
-		if compare.Result == wire.CompareUnchangedSince && e.transaction != nil && e.machine.GetVersion() >= VersionContenders {
+		if compare.Result == wire.CompareUnchangedSince && e.transaction != nil &&
+			e.machine.GetVersion() >= VersionContenders {
 			isUnchanged, err := e.transaction.IsUnchangedSince(compare.Key, compare.Number)
 			if err != nil {
 				e.stopEvaluation(convertStoreError(err))

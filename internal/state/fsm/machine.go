@@ -82,7 +82,8 @@ type Machine struct {
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
 	locks               *coord.Table
-	// movedContenders holds, before VersionContenders, every key with a retained event that changed the lease of a contender.
+	// movedContenders holds, before VersionContenders, every key with a retained event
+	// that changed the lease of a contender.
 	// It may hold further keys, which differ between replicas.
 	movedContenders map[mvcc.KeyID]struct{}
 	callers         callerTable
@@ -94,7 +95,8 @@ type Machine struct {
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became VersionContenders.
 	version4Revision int64
-	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes since VersionContenders.
+	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes
+	// since VersionContenders.
 	changeHash uint64
 	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since VersionCoordination.
 	maxHolderTTLSeconds int64

@@ -99,7 +99,8 @@ func TestFormerSigningKeyCannotDeleteHolderOfEarlierProxy(t *testing.T) {
 	requireFormerReceiptIsRefused(t, newNewestMachine(t), wire.AppendExtension(nil, wire.ReceiptField, 1))
 }
 
-// requireFormerReceiptIsRefused writes a holder's key with putExtensions, and then replaces the signing key at VersionContenders.
+// requireFormerReceiptIsRefused writes a holder's key with putExtensions,
+// and then replaces the signing key at VersionContenders.
 func requireFormerReceiptIsRefused(t *testing.T, m *testMachine, putExtensions []byte) {
 	key := []byte("holder/1a")
 	m.caller = auth.Identity{Name: auth.RootName}

@@ -11,7 +11,7 @@ import (
 
 const tokenExtensionBytes = 16
 
-// BuildTokenExtensionCommand returns the command that makes the token with claims valid for another lifetime. It needs VersionSessions.
+// BuildTokenExtensionCommand returns the command that makes the token with claims valid for another lifetime.
 func BuildTokenExtensionCommand(claims auth.Claims, lifetime time.Duration) []byte {
 	request := binary.BigEndian.AppendUint64(nil, uint64(claims.Expiry))
 	return command.Append(nil, command.KindExtendToken, claims.Identity,

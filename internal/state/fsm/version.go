@@ -15,7 +15,8 @@ import (
 type Version uint32
 
 const (
-	// VersionInitial applies to a log until an entry raises the version. Versions 1 to 3 are only replayed, and never served.
+	// VersionInitial applies to a log until an entry raises the version.
+	// Versions 1 to 3 are only replayed, and never served.
 	VersionInitial Version = 1
 	// VersionSessions adds write sessions, and limits on the cost of a write and on the keys of a lease.
 	VersionSessions Version = 2
