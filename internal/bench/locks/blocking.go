@@ -3,6 +3,7 @@ package locks
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -201,11 +202,18 @@ func (s *stockClient) acquireLock(ctx context.Context, c *contender, lease *stoc
 
 type unlockFunc = func(context.Context) error
 
-func (*stockClient) lockMutex(
+func (s *stockClient) lockMutex(
 	ctx context.Context, session *concurrency.Session, name string,
 ) (grant, unlockFunc, error) {
 	mutex := concurrency.NewMutex(session, name)
 	if err := mutex.Lock(ctx); err != nil {
+		// A canceled Mutex leaves its key if its transaction is unanswered, or if its one deletion is refused.
+		if ctx.Err() != nil {
+			_ = driver.RetryTransientErrors(s.client.Ctx(), func(ctx context.Context) error {
+				_, err := s.client.Delete(ctx, fmt.Sprintf("%s/%x", name, session.Lease()))
+				return err
+			})
+		}
 		return grant{}, nil, err
 	}
 	ownership := mutex.IsOwner()

@@ -1,22 +1,21 @@
 package locks
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
-	"time"
 
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
 	"quorate/internal/launcher"
-	"quorate/internal/platform/clock"
 )
 
-// watchSettleInterval is how long the number of watches must be constant before the memory is read.
-const watchSettleInterval = 250 * time.Millisecond
+// errMetricAbsent is the outcome with etcd, which has none of the metrics.
+var errMetricAbsent = errors.New("the server lacks it")
 
 // server is the HTTP side of a replica or a proxy.
 type server struct {
@@ -55,10 +54,11 @@ func sumMetric(ctx context.Context, servers []server, name string) (sum int64, e
 	defer cancel()
 	for _, s := range servers {
 		metrics, err := driver.ScrapeMetrics(ctx, s.address, s.tlsConfig)
-		if err != nil {
-			return 0, fmt.Errorf("read the metric %s: %w", name, err)
+		value, exists := metrics[name]
+		if !exists {
+			return 0, fmt.Errorf("read the metric %s of %s: %w", name, s.address, cmp.Or(err, errMetricAbsent))
 		}
-		sum += int64(metrics[name])
+		sum += int64(value)
 	}
 	return sum, nil
 }
@@ -85,17 +85,18 @@ func (w *workload) observeServers(ctx context.Context, _ *report.Result) error {
 	return nil
 }
 
-// waitForWatches waits until the waiters, which create their watches after their keys, have stopped doing so.
-func (w *workload) waitForWatches(ctx context.Context, deadline time.Duration) {
-	previousCount := int64(-1)
-	for clock.ReadMonotonic() < deadline {
-		count, err := sumMetric(ctx, w.listClientServers(), "quorate_watchers")
-		if err != nil || count == previousCount {
-			return
-		}
-		previousCount = count
-		clock.SleepUnlessDone(ctx, watchSettleInterval)
+// countUnwatchedWaiters returns how many waiters still lack a watch, or 0 if the servers do not tell.
+// A call of the Lock service needs none.
+func (w *workload) countUnwatchedWaiters(ctx context.Context) int {
+	if w.Client == ServiceClient {
+		return 0
 	}
+	watchCount, err := sumMetric(ctx, w.listClientServers(), "quorate_watchers")
+	if err != nil {
+		w.run.Logf("the join does not wait for the watches: %v", err)
+		return 0
+	}
+	return max(w.LockCount*w.WaiterCount-int(watchCount), 0)
 }
 
 // readReplicaMemory returns the live bytes of each replica, or nil if one does not serve its profiles.

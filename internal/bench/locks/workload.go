@@ -136,7 +136,8 @@ func (w *workload) visitContenders(visit func(*contender)) {
 	shards.Wait()
 }
 
-// joinQueues starts all contenders at once, and measures the time until the cluster has their keys, and their memory.
+// joinQueues starts all contenders at once. It measures the time until they have their keys and the waiters their
+// watches, and then their memory.
 func (w *workload) joinQueues(ctx context.Context) error {
 	memoryBefore := w.readReplicaMemory(ctx)
 	startTime := clock.ReadMonotonic()
@@ -146,8 +147,12 @@ func (w *workload) joinQueues(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		keyCount := min(int(response.Count), w.costs.ContenderCount)
+		w.costs.JoinedCount = keyCount
+		if keyCount == w.costs.ContenderCount {
+			w.costs.JoinedCount -= w.countUnwatchedWaiters(ctx)
+		}
 		elapsed := clock.ReadMonotonic() - startTime
-		w.costs.JoinedCount = min(int(response.Count), w.costs.ContenderCount)
 		w.costs.JoinSeconds = elapsed.Seconds()
 		if w.costs.JoinedCount == w.costs.ContenderCount || elapsed > w.JoinTimeout {
 			break
@@ -158,12 +163,12 @@ func (w *workload) joinQueues(ctx context.Context) error {
 	if w.costs.JoinedCount == 0 {
 		return fmt.Errorf("no contender joined within %v; errors: %v", w.JoinTimeout, w.run.Findings.GetErrorCounts())
 	}
-	w.waitForWatches(ctx, startTime+w.JoinTimeout)
+	if memoryBefore == nil || w.costs.JoinedCount < w.costs.ContenderCount {
+		return nil
+	}
 	for index, bytes := range w.readReplicaMemory(ctx) {
-		if memoryBefore != nil {
-			growth := float64(bytes-memoryBefore[index]) / float64(w.costs.JoinedCount)
-			w.costs.BytesPerContender = max(w.costs.BytesPerContender, growth)
-		}
+		growth := float64(bytes-memoryBefore[index]) / float64(w.costs.JoinedCount)
+		w.costs.BytesPerContender = max(w.costs.BytesPerContender, growth)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 type LockCosts struct {
 	ClientCount    int `json:"clients"`
 	ContenderCount int `json:"contenders"`
-	// JoinedCount contenders, which had all started at once, had their keys after JoinSeconds.
+	// JoinedCount contenders, which had all started at once, had their keys and watches after JoinSeconds.
 	JoinedCount int     `json:"joined_contenders"`
 	JoinSeconds float64 `json:"join_seconds"`
 	// BytesPerContender is the largest growth of a replica's live heap and stacks during the join.
