@@ -64,7 +64,8 @@ func (c *connection) getRenewalStream(ctx context.Context, l *link) *renewalStre
 		if previous != nil && slices.Equal(previous.token, token) && previous.isOpen() {
 			return previous
 		}
-		s := &renewalStream{link: l, token: token, isLoginSkipped: c.isLoginSkipped(ctx), requestSignal: make(chan struct{}, 1)}
+		s := &renewalStream{link: l, token: token, requestSignal: make(chan struct{}, 1)}
+		s.isLoginSkipped = c.isLoginSkipped(ctx)
 		var streamCtx context.Context
 		streamCtx, s.cancel = context.WithCancel(metadata.NewOutgoingContext(l.ctx, callMetadata))
 		if !l.renewals.CompareAndSwap(previous, s) {

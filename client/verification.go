@@ -174,7 +174,9 @@ func (s *Session) listContenders() (map[contenderID]listedContender, error) {
 }
 
 // applyListingLocked takes the result of a listing of s that started after the renewal of renewalSendTime.
-func (l *Lock) applyListingLocked(s *Session, listed map[contenderID]listedContender, err error, renewalSendTime int64) {
+func (l *Lock) applyListingLocked(
+	s *Session, listed map[contenderID]listedContender, err error, renewalSendTime int64,
+) {
 	defer l.client.watcher.resumeWatchLocked(l)
 	l.checkDeadlineLocked()
 	if !l.isFollowedLocked(s) {

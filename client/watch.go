@@ -120,7 +120,8 @@ func (w *watcher) openStream(
 	return stream, nil
 }
 
-// detectRollback takes the revision at which a watch was created. Only a linearizable read tells a rolled-back server from one that lags.
+// detectRollback takes the revision at which a watch was created.
+// Only a linearizable read tells a rolled-back server from one that lags.
 func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision int64) error {
 	if creationRevision >= w.observedRevision {
 		return nil
@@ -132,7 +133,8 @@ func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision 
 	return checkRevision(response.Header.Revision, w.observedRevision)
 }
 
-// checkRevision takes the revision of a linearizable read, and one that was observed before it. A rollback of all disks keeps the cluster ID.
+// checkRevision takes the revision of a linearizable read, and one that was observed before it.
+// A rollback of all disks keeps the cluster ID.
 func checkRevision(readRevision, observedRevision int64) error {
 	if readRevision < observedRevision {
 		return fmt.Errorf("%w: the revision has decreased from %d to %d", ErrClusterChanged, observedRevision, readRevision)

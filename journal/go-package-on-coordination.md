@@ -22,7 +22,36 @@ and following the first would make half of all clients open a connection togethe
 **A consequence found by reasoning.** Late renewals used to reveal a frozen main connection. With renewals elsewhere, a waiter would miss its grant until
 gRPC's pings time out. So a lease with waiters probes the main connection at each renewal. Holders need no probe, because renewals report their losses.
 
-**Withdrawn.** The code and tests for etcd, grpc-proxy and etcd's restore, including four known issues of them. Tests of the guard and the markers
+## What failed
+
+**Unary renewals.** The first version called `Renew` for each lease, so that a rejection concerned only that one. It had two faults. With 10,000 sessions on one core
+under the race detector, permitted sessions ended. And each call needs a valid token, so a lease would depend on a login every time the token expires, which an open
+stream does not. The stream now asks the server to answer a denied lease with TTL -1. That also made the limit of 64 concurrent retries of rejected leases unnecessary.
+
+**A probe on the renewal connection.** A proxy answers it only after earlier writes, so both tests of a [reconnection behind writes](reconnection-behind-writes.md) still failed.
+The first renewal now replaces the probe, unless its revision is below the highest that the client has seen. The change that was once undone for that bug is not needed.
+
+**Waiters from before `auth enable`.** Apply deletes a waiter that has no user instead of granting it. A client with a password now logs in and queues again.
+
+## Measurements
+
+`quorate-bench run-local --replicas 3 --topology direct -- queued-locks`, with replicas and generator on four cores of a busy machine, in three alternating runs.
+
+| Waiters | Package, grants/s | `concurrency.Mutex` | Time to join, package and mutex |
+|---|---|---|---|
+| 100 | 1,253, 1,144, 1,609 | 732, 724, 594 | |
+| 1,000 | 1,145, 1,154, 790 | 727, 785, 559 | 0.2 to 0.4 s for both |
+| 30,000 on 100 clients | 1,206, 905, 1,079 | 137, 142, 190 | 1.6 to 1.9 s, and 4.6 to 5.6 s |
+| 60,000 on 100 clients, one run | 677 | | 5.1 s |
+
+Each grant cost one event. Up to 1,000 waiters, five of six runs miss the target of twice the mutex's rate, at 1.4 to 1.7 times. The generator's own client, without
+grpc-go, had a median handover of 0.56 ms where the package had 0.74 ms. 8,000 locks of 200 clients used 200 leases.
+
+## Tests
+
+The package's versions of the two tests of large reads pass. The originals stay as known issues, because etcd's client has only one connection.
+
+**Withdrawn.** The code and tests for etcd, grpc-proxy and etcd's restore, including their known issues. Tests of the guard and the markers
 were ported to their promises: a try-lock never succeeds beside a holder, and a repeated `Acquire` adopts no deleted grant.
 
 **A watch from revision -1** skipped the changes during a failover that preceded its first event, because it resumed at "now". It now anchors at its `created` header.

@@ -1,6 +1,6 @@
 # A holder whose watch waits behind writes misses that its lock is broken
 
-**Found by** a tester (a model) that wrote none of the code. **Open:** `TestKnownIssueBrokenLockLastsWhileItsWatchWaitsBehindWrites`.
+**Found by** a tester (a model) that wrote none of the code. **Fixed in 0.5** for Go by [loss revisions and a connection for renewals](go-package-on-coordination.md).
 
 **Symptom.** Within about 0.1 s of a lock's grant, its proxy starts to send a write of 1.4 MB at 50 KB/s. After `lock --break`, the holder runs beside the next one until that write ends: for 24.5 s at a TTL of 10 s.
 Both packages and `quorate lock` do so, also that of `0f4185e`. If the write starts later, the holder stops at once.

@@ -1,6 +1,6 @@
 # Clients that reconnect to a proxy with a full uplink lose their sessions
 
-**Found by** a tester (a model) that wrote none of the code. **Open.**
+**Found by** a tester (a model) that wrote none of the code. **Fixed in 0.5** for Go by [loss revisions and a connection for renewals](go-package-on-coordination.md).
 
 **Symptom.** A proxy sends one client's write of 1.4 MB at 50 KB/s. A client of either package loses its connection meanwhile, and then all its sessions, although that proxy would renew them at once.
 

@@ -32,7 +32,9 @@ type candidate struct {
 }
 
 // readQueue returns the candidates of the election name, and the revision after which their changes must be applied.
-func (o *holderOptions) readQueue(ctx context.Context, store *client.Client, name layout.Name) (electionQueue, int64, error) {
+func (o *holderOptions) readQueue(
+	ctx context.Context, store *client.Client, name layout.Name,
+) (electionQueue, int64, error) {
 	ctx, cancel := o.newRequestContext(ctx)
 	defer cancel()
 	queue := electionQueue{name: name, candidates: map[string]*candidate{}}
@@ -101,7 +103,8 @@ func (q electionQueue) applyEvent(keyValue *mvccpb.KeyValue) {
 		q.candidates[key] = &candidate{keyValue, state == coordinationpb.ContenderState_CONTENDER_STATE_WAITING}
 	case state == coordinationpb.ContenderState_CONTENDER_STATE_UNSPECIFIED:
 		previous.keyValue = keyValue
-	case state == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED || !bytes.Equal(keyValue.Value, previous.keyValue.Value):
+	case state == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED,
+		!bytes.Equal(keyValue.Value, previous.keyValue.Value):
 		q.candidates[key] = &candidate{keyValue: keyValue}
 	}
 }

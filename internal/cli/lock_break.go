@@ -14,7 +14,7 @@ import (
 
 // breakAdvice names the flag that overrides a refusal of Break.
 var breakAdvice = map[coordinationpb.Failure_Reason]string{
-	coordinationpb.Failure_REASON_LEASE_HAS_OTHER_KEYS: "add --force to end those keys too, or --now to delete only the lock key",
+	coordinationpb.Failure_REASON_LEASE_HAS_OTHER_KEYS: "add --force to end them too, or --now to delete the lock key",
 	coordinationpb.Failure_REASON_HOLDER_HAS_NO_LEASE:  "stop the holder, and add --now to delete its key",
 }
 

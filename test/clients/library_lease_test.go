@@ -200,7 +200,8 @@ func TestCloseRevokesUnrenewableLease(t *testing.T) {
 	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
 	store := openLibrary(t, client.Config{Endpoints: f.stock.Endpoints(), TTL: 15 * time.Second})
 	session := testutil.RequireResult(store.NewSession(f.ctx))(t)
-	f.breakLock("job", testutil.RequireResult(tryLock(f.ctx, f.stock, "job", int64(session.GetLease())))(t).Header.Revision)
+	response := testutil.RequireResult(tryLock(f.ctx, f.stock, "job", int64(session.GetLease())))(t)
+	f.breakLock("job", response.Header.Revision)
 	f.waitForCause(session.Context(), client.ErrLeaseEnded)
 	requireKeyCount(t, f.ctx, f.stock, "job", 1)
 	testutil.RequireNoError(t, session.Close())
@@ -215,7 +216,8 @@ func TestLockIsNotData(t *testing.T) {
 	isAbsent := clientv3.Compare(clientv3.CreateRevision("counter"), "=", 0)
 	expectedValues := []string{"1", "", "2"}
 	for _, operation := range []clientv3.Op{
-		clientv3.OpTxn([]clientv3.Cmp{isAbsent}, []clientv3.Op{clientv3.OpPut("counter", "1")}, nil), clientv3.OpDelete("counter"),
+		clientv3.OpTxn([]clientv3.Cmp{isAbsent}, []clientv3.Op{clientv3.OpPut("counter", "1")}, nil),
+		clientv3.OpDelete("counter"),
 	} {
 		testutil.RequireResult(lock.Commit(f.ctx, operation))(t)
 	}
