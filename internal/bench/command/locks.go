@@ -31,7 +31,6 @@ func newQueuedLocksCommand() *cobra.Command {
 			"start the load after this time even if some contenders have not joined")
 	}
 	defaults := populationDefaults
-	defaults.Warmup = time.Second
 	defaults.Duration = 10 * time.Second
 	command := newWorkloadCommand("queued-locks", "Hand locks over to waiters in order", &config, defaults, addFlags)
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
