@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,7 +67,10 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 		waitCtx, cancel = context.WithTimeout(waitCtx, o.waitTimeout)
 		defer cancel()
 	}
-	switch lock, err = acquire(locks, waitCtx, name); {
+	stopReports := o.startOutageReports(command, locks, name)
+	lock, err = acquire(locks, waitCtx, name)
+	stopReports()
+	switch {
 	case err == nil:
 		return run(lock)
 	case errors.Is(err, context.DeadlineExceeded) && err.Error() != context.DeadlineExceeded.Error():
@@ -76,6 +80,36 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 		return reportFailure(command, exitLockTimeout, "%q was not acquired within %v: `quorate locks` shows its holder", name, o.waitTimeout)
 	default:
 		return fmt.Errorf("acquire %q: %w", name, err)
+	}
+}
+
+// startOutageReports prints each reason why the cluster does not answer once per outage, because an acquisition
+// retries without returning it. It adds one read per TTL to the five renewals.
+func (o *holderOptions) startOutageReports(command *cobra.Command, locks *client.Client, name string) (stop func()) {
+	ctx, cancel := context.WithCancel(command.Context())
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		reportedTexts := map[string]bool{}
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(max(o.ttl, time.Second)):
+			}
+			requestCtx, cancelRequest := o.newRequestContext(ctx)
+			_, err := locks.Get(requestCtx, name+"/")
+			cancelRequest()
+			if err == nil {
+				clear(reportedTexts)
+			} else if ctx.Err() == nil && !reportedTexts[err.Error()] {
+				reportedTexts[err.Error()] = true
+				fmt.Fprintf(command.ErrOrStderr(), "quorate: still waiting for %q: %v\n", name, err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		reporter.Wait()
 	}
 }
 

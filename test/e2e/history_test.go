@@ -235,6 +235,31 @@ func TestUnrelatedClusterIsFollowedOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestWaitingLockCommandReportsUnrelatedCluster(t *testing.T) {
+	t.Parallel()
+	ctx, p := newTestContext(t), startAccessPaths(t)
+	formerID := fmt.Sprintf("%x", p.GetID())
+	testutil.RequireResult(p.stores[0].Lock(ctx, "job"))(t)
+	var waiters []*cluster.Process
+	for _, endpoint := range p.endpoints {
+		waiter := cluster.NewProcess(t, "waiter",
+			"lock", "job", "--ttl", "2s", "--timeout", "3s", "--endpoints", endpoint.ClientAddress, "--", "true")
+		waiter.Start()
+		waiters = append(waiters, waiter)
+		cluster.WaitForKeyCount(t, p.NewClient(), "job/", int64(1+len(waiters)))
+	}
+	p.replica.Kill()
+	p.replica.WipeDisk()
+	p.replica.RemoveWitness()
+	p.StartAll()
+	for _, waiter := range waiters {
+		waiter.WaitForLog(formerID + " or one that was restored from it")
+		if !waiter.IsRunning() {
+			t.Errorf("the command has ended with %q, expected it to wait for its cluster", waiter.ReadLog())
+		}
+	}
+}
+
 func TestRolledBackClusterIsRefusedUntilItsRestore(t *testing.T) {
 	t.Parallel()
 	ctx, p := newTestContext(t), startAccessPaths(t)
