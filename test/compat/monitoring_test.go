@@ -101,10 +101,10 @@ func TestPageInChromium(t *testing.T) {
 	const markup = "<img src=x onerror=alert(1)>"
 	for index, name := range []string{"jobs/" + markup, "scheduler", "scheduler", "scheduler"} {
 		startCommand("elect", name, fmt.Sprintf("<b>host-%d</b>", index))
-		// Each waiter also has a wait marker.
-		cluster.WaitForKeyCount(t, client, name+"/", int64(2*max(index, 1)-1))
+		cluster.WaitForKeyCount(t, client, name+"/", int64(max(index, 1)))
 	}
-	waiterKey := strings.TrimSuffix(string(testutil.RequireResult(client.Get(t.Context(), "scheduler/", clientv3.WithLastCreate()...))(t).Kvs[0].Key), "/waiting")
+	lastWaiter := testutil.RequireResult(client.Get(t.Context(), "scheduler/", clientv3.WithLastCreate()...))(t)
+	waiterKey := string(lastWaiter.Kvs[0].Key)
 
 	// A paused watcher stalls once the values have filled its buffers.
 	watcher := startCommand("watch", "--prefix", "config/"+markup, "--after-revision", "1")
