@@ -20,7 +20,8 @@ Contenders are deleted, other leased keys get new revisions, leases become unren
 - **One new revision for all leased keys** was rejected. Clients order queues of their own by create revision, so each former create revision gets its own.
 - A key that is data although it has the lease of its name is created without the lease first. Otherwise it would come back as a contender.
 - **The delay** cannot come from the leases in the backup alone, because the holders that matter started later. The cluster so keeps the longest TTL of a lease that was ever renewed or held a contender.
-  That costs a renewal one comparison with a field of the machine. Counting every lease would give each Kubernetes cluster the maximum, for its events with a TTL of an hour; only data from before version 5 pays that.
+  That costs a renewal one comparison with a field of the machine. Counting every lease would give each Kubernetes cluster the maximum, for its events with a TTL of an hour; only data from etcd or from before version 5 pays that.
+  The first version missed imports, whose state already has version 5: a try-lock with a TTL of 120 s got a delay of 30 s (`TestRestoreDelayOfImportCoversEveryLease`).
 - **Unrenewable** is a flag in the lease's cache line, so a renewal reads no further memory. It cost the sixth inline key. `BenchmarkApply/renewals` took 148-262 ns before both changes and 156-303 ns after, in five alternating runs on a busy machine, which resolves no difference. In an image it takes the highest byte of the TTL, which leaves earlier versions' bytes and hashes unchanged.
 - **The refusal** is `Unavailable` with a detail. etcd's Go client repeats a write only after one exact text, which would hide the cause, and only for a few seconds. So the text explains, and the packages sleep for the stated time plus jitter.
 

@@ -341,6 +341,17 @@ func TestWatchOfFutureRevisionIsNoEvidenceOfRollback(t *testing.T) {
 	}
 }
 
+// etcd does not record which leases were renewed, so any of them may be that of a try-lock.
+func TestRestoreDelayOfImportCoversEveryLease(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	source := etcd.NewClient()
+	lease := testutil.RequireResult(source.Grant(newTestContext(t), 120))(t)
+	putValue(t, source, "try-lock", "holder", clientv3.WithLease(lease.ID))
+	requireOutput(t, "refused for the first 2m0s", cluster.RunQuorate,
+		"import", "--point-in-time", "--endpoints", etcd.ClientAddress, "--data-dir", t.TempDir())
+}
+
 func TestImportListsAmbiguousHolderAndKeepsItsLock(t *testing.T) {
 	t.Parallel()
 	ctx, etcd := newTestContext(t), startEtcd(t)

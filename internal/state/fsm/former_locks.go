@@ -29,10 +29,10 @@ func (o Origin) addAncestors(clusterIDs ...uint64) *Origin {
 }
 
 // FindMaxHolderTTL returns the longest TTL of a lease that was renewed or held a contender.
-// Before VersionCoordination no renewal left a record, so every lease counts.
+// In etcd and before VersionCoordination no renewal left a record, so every lease counts.
 func (m *Machine) FindMaxHolderTTL() time.Duration {
 	maxSeconds := m.maxHolderTTLSeconds
-	if m.GetVersion() < VersionCoordination {
+	if m.isImported || m.GetVersion() < VersionCoordination {
 		for target := range m.leases.VisitLeases {
 			maxSeconds = max(maxSeconds, target.TTLSeconds)
 		}

@@ -100,6 +100,8 @@ type Machine struct {
 	changeHash uint64
 	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since VersionCoordination.
 	maxHolderTTLSeconds int64
+	// isImported marks state that was read from etcd, whose renewals left no record. An image does not hold it.
+	isImported bool
 
 	// MemberIDs is the membership before the current entry. The caller of BeginEntry sets it, and an image does not hold it.
 	MemberIDs []uint64

@@ -11,6 +11,7 @@ func (m *Machine) ReplaceAuthState(state *auth.State) { m.authState.Store(state)
 
 // AttachImportedKeys attaches the keys of mvcc.Store.Import to their leases, which must exist.
 func (m *Machine) AttachImportedKeys() {
+	m.isImported = true
 	m.store.Begin().Scan([]byte{0}, []byte{0}, func(imported kv.KeyValue) bool {
 		if imported.Lease != 0 {
 			m.attachKey(imported.Lease, imported.Key)
