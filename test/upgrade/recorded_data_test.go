@@ -132,10 +132,38 @@ func checkRecordedData(t *testing.T, previous release) {
 			if expected := readExpected(name); !strings.HasPrefix(expected, actual) {
 				t.Fatalf("state is\n%sexpected, besides the history\n%s", actual, expected)
 			}
+			checkCurrentKeys(t, c, 1_000_000)
 			if previous.version >= fsm.VersionContenders {
 				checkRestoredLocks(t, c)
 			}
 		})
+	}
+}
+
+// checkCurrentKeys requires that a restore has changed only the revisions of leased keys after firstRevision, besides
+// the locks.
+func checkCurrentKeys(t *testing.T, c *cluster.Cluster, firstRevision int64) {
+	root := newUserClient(t, c, "root")
+	listKeys := func(revision int64) []*mvccpb.KeyValue {
+		response := testutil.RequireResult(root.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(revision)))(t)
+		return slices.DeleteFunc(response.Kvs, func(stored *mvccpb.KeyValue) bool {
+			return bytes.HasPrefix(stored.Key, []byte(recordedLockPrefix))
+		})
+	}
+	formerKeys, currentKeys := listKeys(firstRevision), listKeys(0)
+	if len(currentKeys) != len(formerKeys) {
+		t.Fatalf("the key count is %d, expected %d", len(currentKeys), len(formerKeys))
+	}
+	for index, current := range currentKeys {
+		former := formerKeys[index]
+		hasExpectedRevision := current.ModRevision == former.ModRevision
+		if former.Lease != 0 {
+			hasExpectedRevision = current.CreateRevision > firstRevision
+		}
+		hasSameContent := bytes.Equal(current.Key, former.Key) && bytes.Equal(current.Value, former.Value)
+		if !hasExpectedRevision || !hasSameContent || current.Lease != former.Lease {
+			t.Fatalf("the restore has turned %v into %v", former, current)
+		}
 	}
 }
 
