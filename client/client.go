@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -115,7 +116,7 @@ func New(config Config) (*Client, error) {
 		sessions:     map[*Session]struct{}{},
 		leases:       leasePool{usageByName: map[string]*slotUsage{}},
 		coordination: coordinationpb.NewCoordinationClient(connection),
-		renewer:      renewer{connection: connection},
+		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)

@@ -13,7 +13,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -43,7 +42,6 @@ type connection struct {
 	addresses []string
 	selector  *selector
 	login     *etcdserverpb.AuthenticateRequest
-	loginSlot *semaphore.Weighted
 }
 
 // sendFunc makes one attempt of a request.
@@ -71,7 +69,7 @@ func newConnection(config Config) (*connection, error) {
 	case config.TLS != nil || isHTTPS:
 		buildCredentials = func() credentials.TransportCredentials { return credentials.NewTLS(cmp.Or(config.TLS, &tls.Config{})) }
 	}
-	c := &connection{login: &etcdserverpb.AuthenticateRequest{Name: config.Username, Password: config.Password}, loginSlot: semaphore.NewWeighted(1)}
+	c := &connection{login: &etcdserverpb.AuthenticateRequest{Name: config.Username, Password: config.Password}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.addresses = addresses
 	c.selector = startSelector(c.ctx, addresses, buildCredentials)
@@ -226,10 +224,13 @@ func (c *connection) fetchToken(ctx context.Context, l *link) (*string, error) {
 	if c.login.Name == "" {
 		return new(string), nil
 	}
-	if err := c.loginSlot.Acquire(ctx, 1); err != nil {
+	if token := l.cluster.token.Load(); token != nil {
+		return token, nil
+	}
+	if err := l.loginSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer c.loginSlot.Release(1)
+	defer l.loginSlot.Release(1)
 	if token := l.cluster.token.Load(); token != nil {
 		return token, nil
 	}

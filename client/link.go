@@ -13,6 +13,7 @@ import (
 	"quorate/internal/kv/outcome"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -46,6 +47,8 @@ type link struct {
 	// restartedCallCount counts the calls that the client has already canceled once by leaving a link. On a narrow network, probes
 	// wait behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
 	restartedCallCount atomic.Int64
+	// loginSlot admits one login at a time. It is not the client's, because a frozen server would then block all links.
+	loginSlot *semaphore.Weighted
 	// renewals is nil before the first renewal on the link.
 	renewals atomic.Pointer[renewalStream]
 }
@@ -62,7 +65,7 @@ func newLink(address string, security credentials.TransportCredentials) (*link, 
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}
-	return &link{address: address, channel: channel}, nil
+	return &link{address: address, channel: channel, loginSlot: semaphore.NewWeighted(1)}, nil
 }
 
 func isUnixSocket(address string) bool { return strings.HasPrefix(address, "unix:") }

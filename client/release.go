@@ -48,12 +48,14 @@ func (l *Lock) startReleaseLocked() {
 }
 
 func (l *Lock) runRelease() {
+	// This waits for a transfer, and no further one can start. GetLease must not wait for the release, which lasts as
+	// long as an outage.
 	l.transferMutex.Lock()
-	defer l.transferMutex.Unlock()
 	c := l.client
 	c.mutex.Lock()
 	mayHaveKey := !l.isKeyDeleted && (l.Token != 0 || l.isAcquireUnanswered)
 	c.mutex.Unlock()
+	l.transferMutex.Unlock()
 	// After a transfer without an answer, the key can have either lease.
 	if l.ownSession != nil {
 		l.releaseErr = l.ownSession.Close()

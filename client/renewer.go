@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
 )
 
@@ -15,6 +16,8 @@ import (
 // endpoints.
 type renewer struct {
 	connection *connection
+	// loginSlot is that of all renewal links, so that hedging does not multiply the logins at an overloaded cluster.
+	loginSlot *semaphore.Weighted
 
 	mutex sync.Mutex
 	// primary is nil until a renewal needs it. alternative is nil unless a renewal was late on both other connections.
@@ -221,6 +224,7 @@ func (r *renewer) openLink(c *cluster, address string) *link {
 		l.isBroken.Store(true)
 	}
 	l.cluster = c
+	l.loginSlot = r.loginSlot
 	l.identity.Store(assumedIdentity)
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	if err == nil {

@@ -81,6 +81,15 @@ def test_lock_leaves_key_with_its_name_alone(client: quorate.Client) -> None:
         assert lock.commit_operations(Get("jobs/counter")) == quorate.TransactionResult(True, revision, {})
 
 
+def test_data_that_replaces_guard_outlives_lock(client: quorate.Client) -> None:
+    with client.acquire_lock("jobs/a") as lock:
+        assert not take_try_lock(client).succeeded
+        lock.commit_operations(Put("jobs/a", "data"))
+    assert [(stored.key, stored.value, stored.lease_id) for stored in client.list_keys("jobs/")] == [
+        ("jobs/a", b"data", 0)
+    ]
+
+
 def test_lock_ignores_data_and_nested_locks(client: quorate.Client) -> None:
     for index in range(10):
         client.acquire_lock(f"jobs/a/{index}")

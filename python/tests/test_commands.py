@@ -140,6 +140,9 @@ def test_rejected_release_ends_with_its_lease(client: quorate.Client, intercepto
     interceptors["Release"] = deny_call
     client.acquire_lock("job").close()
     wait_until(lambda: not client.list_keys(""))
+    with pytest.raises(quorate.LeaseUnconfirmedError, match="permission denied"), client.acquire_lock("job"):
+        pass
+    wait_until(lambda: not client.list_keys(""))
 
 
 def test_late_proclaim_replaces_no_later_value(client: quorate.Client, interceptors: Interceptors) -> None:

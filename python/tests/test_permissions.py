@@ -1,4 +1,4 @@
-"""A client keeps its other locks when it loses the permission for some."""
+"""A client keeps its other leases when it loses the permission for some."""
 
 import pytest
 from conftest import LONG_TTL, TIMEOUT, Deployment, start_acquisition

@@ -19,6 +19,8 @@ def test_broken_lock_among_many_ends_without_round_trip_per_lock(
 ) -> None:
     """After a compaction and a reconnection, one listing and one further stream serve all locks."""
     lock_count = 1000
+    # No step of the recovery may wait for a pause.
+    monkeypatch.setattr("quorate._contender._REJECTION_DELAY", LONG_TTL)
     replica = deployment.start_replica()
     client = deployment.open_client()
     locks = [client.acquire_lock(f"jobs/{index}") for index in range(lock_count)]

@@ -83,8 +83,32 @@ def test_lease_id_ends_with_its_lock(client: quorate.Client, is_alone: bool) -> 
 def test_released_lock_does_not_reveal_shared_lease(client: quorate.Client) -> None:
     lock = client.acquire_lock("jobs/a")
     lock.close()
-    with pytest.raises(quorate.ClosedError):
-        client.put_key("jobs/status", "", lock.lease_id)
+    lease_id = lock.lease_id
+    with pytest.raises(quorate.RequestError, match="lease not found"):
+        client.put_key("jobs/status", "", lease_id)
+
+
+def test_lease_id_returns_when_its_lock_ends_in_outage(deployment: Deployment) -> None:
+    replica = deployment.start_replica()
+    client = deployment.open_client(TTL)
+    locks = [client.acquire_lock(f"jobs/{index}") for index in range(2)]
+    replica.kill()
+    replica.wait()
+    assert locks[0].lease_id < 0
+    assert not locks[0].is_valid()
+    client.close()
+    assert locks[1].lease_id < 0
+
+
+@pytest.mark.usefixtures("_without_watches")
+def test_with_block_reports_loss_of_last_lock_on_retired_lease(client: quorate.Client) -> None:
+    lock = client.acquire_lock("jobs/a")
+    (lease_id,) = list_lease_ids(client)
+    # This key makes the next acquisition take another lease, and the first one then ends with its last lock.
+    client.put_key(f"jobs/b/{lease_id:x}", "data")
+    client.acquire_lock("jobs/b", TIMEOUT)
+    with pytest.raises(quorate.LockLostError), lock:
+        break_lock(client, lock, immediately=True)
 
 
 def test_unused_lease_is_revoked(deployment: Deployment) -> None:

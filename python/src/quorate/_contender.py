@@ -193,14 +193,21 @@ class Contender(Ownership):
         """Release the contender, or else let its lease end when no other lock needs it."""
         while True:
             try:
-                return await self._send_release()
+                await self._send_release()
             except QuorateError as error:
-                self._release_error = error
-            self._release_answered.set()
+                self._answer_release(error)
+            else:
+                return
             self._lease.is_shared = False
             is_lease_needed = any(not other.context.has_ended() for other in self._lease.contenders)
             if not is_lease_needed or not await self._lease.context.sleep_unless_ended(_REJECTION_DELAY):
-                return None
+                return
+
+    def _answer_release(self, error: QuorateError | None) -> None:
+        """Record the result while the contender is on its lease, so that only Client.close can have closed that."""
+        is_client_closed = isinstance(self._lease.context.get_cause(), ClosedError)
+        self._release_error = None if is_client_closed else error
+        self._release_answered.set()
 
     async def _send_release(self) -> None:
         context = self.cluster_context
@@ -216,9 +223,9 @@ class Contender(Ownership):
         request = coordination.ReleaseRequest(key=self.key, token=self.token)
         state = (await lease.send_command(context, request, coordination.ReleaseResponse)).previous_state
         if state == _ABSENT and lease.epoch != first_epoch:
-            self._release_error = await self._explain_absence()
+            self._answer_release(await self._explain_absence())
         else:
-            self._release_error = None if state == _GRANTED else self._build_loss_error(state)
+            self._answer_release(None if state == _GRANTED else self._build_loss_error(state))
 
     async def _explain_absence(self) -> QuorateError | None:
         """Return None if only an unanswered Release of this contender can have deleted it."""
@@ -246,8 +253,7 @@ class Contender(Ownership):
         with Context(context, self.cluster_context) as wait_context:
             if not await wait_context.wait_for_flag(self._release_answered, timeout=self.get_time_until(1)):
                 raise wait_context.get_cause() or LeaseUnconfirmedError("the lock's release was not confirmed in time")
-        # Client.close may have revoked the lease before the Release.
-        if self._release_error and not isinstance(self._lease.context.get_cause(), ClosedError):
+        if self._release_error:
             raise self._release_error
 
     async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
@@ -278,18 +284,22 @@ class Contender(Ownership):
 
     async def get_own_lease_id(self, context: Context) -> int:
         """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
-        while not self._has_own_lease:
-            self.check_deadline()
-            self.context.raise_if_ended()
-            if self._transfer_ended:
-                await context.wait_for_flag(self._transfer_ended)
-                context.raise_if_ended()
-            elif self._lease.contenders == {self}:
-                self._lease.is_shared = False
-                self._has_own_lease = True
-            else:
-                self._start_transfer(await self._grant_lease(context))
-        return self._lease.id
+        try:
+            with Context(context, self.context) as move_context:
+                while not self._has_own_lease and self.check_deadline():
+                    if self._transfer_ended:
+                        await move_context.wait_for_flag(self._transfer_ended)
+                        move_context.raise_if_ended()
+                    elif self._lease.contenders == {self}:
+                        self._lease.is_shared = False
+                        self._has_own_lease = True
+                    else:
+                        self._start_transfer(await self._grant_lease(move_context))
+        except QuorateError:
+            if self.check_deadline():
+                raise
+        # A lock that has ended without a lease of its own gets none. Servers choose only positive IDs.
+        return self._lease.id if self._has_own_lease else -self._lease.id
 
     def _start_transfer(self, target: LockLease) -> None:
         """Let a background task move the key, since an interrupted Transfer would leave its lease unknown."""

@@ -36,6 +36,7 @@ class Session:
         """Keys that are written with it end with the session.
 
         The first use on a lock gives that lock a lease of its own. It can take requests, and so raise a QuorateError.
+        If the lock has ended before that, the result is the ID of no lease.
         """
         self._lease_id = self._lease_id or self._run_request(self._ownership.get_own_lease_id)
         return self._lease_id
