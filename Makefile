@@ -56,7 +56,7 @@ test-fault: bin/python
 	go test -count=1 ./test/fault/audit
 	go test -count=1 -timeout 30m ./test/fault $(FAULT_FLAGS)
 
-# The tests of the README's known issues, which are expected to fail. It prints the result of each.
+# The tests of known issues and limits, which are expected to fail. It prints the result of each.
 test-known-issues: bin/etcd bin/etcdctl bin/etcdutl
 	QUORATE_KNOWN_ISSUES=1 go test -json -count=1 -parallel $$(($$(nproc) / 2 + 1)) -run '^TestKnownIssue' \
 		$$(grep -r -l --include='*_test.go' '^func TestKnownIssue' . | xargs -r dirname | sort -u) ./test/knownissues | go run ./test/knownissues/report

@@ -10,6 +10,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [slow-commits](slow-commits.md) | Log time, repair and elections on a slow network; a stalled apply stage |
 | | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
 | | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
+| | [older-releases](older-releases.md) | Running only beside the previous release, and opening all older data |
+| | [restore-history](restore-history.md) | Locks and tokens after a restore; following a cluster; detecting a rollback |
 | | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
 | | [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
@@ -33,6 +35,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [apply-prefetch](apply-prefetch.md) | Cache misses in apply: nil checks, tombstones and the length of a prefetch |
 | | [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
 | | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
+| | [coordination-state](coordination-state.md) | Granting locks in apply: the index, large deletes, guards and breaks |
+| | [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
@@ -63,13 +67,21 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
 | | [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
+| | [lock-calls-in-apply](lock-calls-in-apply.md) | Recording the calls of etcd's Lock service on their keys |
+| | [coordination-transport](coordination-transport.md) | Carrying commands, grants and status details through proxies |
+| | [go-package-on-coordination](go-package-on-coordination.md) | Shared leases, epochs and the renewals' own connection in package `client` |
+| | [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
+| | [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
 | | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
 | | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
+| | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
+| | [generator-checks](generator-checks.md) | Taking the checks of deliveries off the sending threads |
+| | [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
 | | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
 | | [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
@@ -84,7 +96,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
 | | [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
-| [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
+| | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
 | | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
