@@ -36,6 +36,9 @@ A backup names its cluster by listing it as the last ancestor, so the file forma
 - **An option to follow any cluster** was rejected, since it would be set once and forgotten. `restore --empty --former-cluster-id` moves all clients at once, and gives them rising tokens and the delay.
 - **A proxy that saves its cluster** beside its session file was rejected. A restart is how an operator points a proxy at another cluster, and the file would not survive a reboot or a new container anyway. `--cluster-id` does.
 
+**A missed fence.** Under nested `lock` commands, `put` [ignores the locks of other clusters](nested-lock-other-cluster.md), and a restored cluster has another ID.
+So a process of a former holder that took one more lock wrote without its lost one. The locks of ancestors now apply (`TestLockOfFormerClusterFencesWriteUnderNewLock`).
+
 ## Rollback
 
 The claim travels in the request of the existing probe. Release 0.4 ignores that request and answers, so no fallback is needed.

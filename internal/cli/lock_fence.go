@@ -78,17 +78,17 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 }
 
 // selectFences returns the fences of the cluster of store, because a transaction cannot compare the keys of another.
+// Those of its ancestors apply too, and fail: the restore has ended their locks.
 // A fence that only flags name has no ClusterID, and applies in every cluster. If none applies, all are returned, and fail.
 func selectFences(ctx context.Context, store *client.Client, fences []fence) ([]fence, error) {
 	if !slices.ContainsFunc(fences, func(held fence) bool { return held.ClusterID != fences[0].ClusterID }) {
 		return fences, nil
 	}
-	// An empty transaction needs no permission.
-	response, err := store.Txn(ctx).Commit()
+	clusterIDs, err := store.ListClusterIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isForeign := func(held fence) bool { return held.ClusterID != response.Header.ClusterId && held.ClusterID != 0 }
+	isForeign := func(held fence) bool { return held.ClusterID != 0 && !slices.Contains(clusterIDs, held.ClusterID) }
 	if selected := slices.DeleteFunc(slices.Clone(fences), isForeign); len(selected) > 0 {
 		return selected, nil
 	}

@@ -119,6 +119,28 @@ func TestLostTokenPassesNoFenceAfterRestore(t *testing.T) {
 	}
 }
 
+// A process of a former holder keeps its environment, and takes a further lock in the restored cluster.
+func TestLockOfFormerClusterFencesWriteUnderNewLock(t *testing.T) {
+	t.Parallel()
+	p := startAccessPaths(t)
+	fences := testutil.RequireResult(cluster.RunQuorate(
+		"lock", "outer", "--endpoints", p.replica.ClientAddress, "--", "printenv", "QUORATE_HELD_LOCKS"))(t)
+	path := saveBackup(t, p.Cluster)
+	p.replica.Kill()
+	p.Restore(path, "--restore-delay", "0s")
+	p.StartAll()
+	for _, endpoint := range p.endpoints {
+		put := cluster.BuildCommand(t.Context(), nil, "put", "key", "stale", "--endpoints", endpoint.ClientAddress)
+		writer := cluster.NewProcess(t, "writer",
+			append([]string{"lock", "inner", "--timeout", "1m", "--endpoints", endpoint.ClientAddress, "--"}, put.Args...)...)
+		writer.Environment = []string{"QUORATE_HELD_LOCKS=" + fences}
+		writer.Start()
+		if exitCode := writer.WaitForExit(); exitCode == 0 || !strings.Contains(writer.ReadLog(), `lock key "outer/`) {
+			t.Errorf("the put exited with %d and %q, expected the loss of the outer lock", exitCode, writer.ReadLog())
+		}
+	}
+}
+
 func TestRestoreDelayRefusesLocksOnEveryPathAcrossRestart(t *testing.T) {
 	t.Parallel()
 	ctx, p := newTestContext(t), startAccessPaths(t)
