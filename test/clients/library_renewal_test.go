@@ -23,7 +23,8 @@ func TestUnansweredLoginDelaysNoOtherConnection(t *testing.T) {
 	// The server of the first renewal reports an expired token, and then freezes.
 	endpoint := startRelay(t, stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
 		caller, _ := peer.FromContext(stream.Context())
-		address := caller.Addr.String()
+		// The addresses of a Unix socket's connections differ only as pointers.
+		address := caller.Addr
 		if method == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName && frozenAddress.CompareAndSwap(nil, address) {
 			return rpctypes.ErrGRPCInvalidAuthToken
 		}
