@@ -59,6 +59,7 @@ func TestLargeReadsThroughProxiesKeepGoodputOnNarrowLink(t *testing.T) {
 		_, err := clients[index%len(clients)].Get(ctx, "config/", clientv3.WithPrefix())
 		return err
 	})
+	t.Logf("%.1f reads/s succeed", successRate)
 	if successRate < minSuccessRate {
 		t.Errorf("%.1f reads/s succeed at %v times the link's capacity of %d reads/s, expected at least %d", successRate, overloadFactor, linkCapacity, minSuccessRate)
 	}
