@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"quorate/internal/bench/driver"
 	"quorate/internal/testutil"
@@ -65,9 +66,10 @@ func (h *harness) connectHostsTo(address string) {
 }
 
 // newWorkerClient returns a client with its own connection to the proxy of the first host.
-func (h *harness) newWorkerClient() *clientv3.Client {
+func (h *harness) newWorkerClient(dialOptions ...grpc.DialOption) *clientv3.Client {
 	config := h.BuildClientConfig(h.hosts[0].Endpoint)
 	config.Username, config.Password = formatUserName(0), password
+	config.DialOptions = append(config.DialOptions, dialOptions...)
 	client := testutil.RequireResult(clientv3.New(config))(h.t)
 	h.t.Cleanup(func() { client.Close() })
 	return client

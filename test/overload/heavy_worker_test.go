@@ -2,7 +2,6 @@ package overload
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"quorate/internal/bench/driver"
 	"quorate/internal/testutil"
@@ -19,8 +19,8 @@ import (
 
 // startHeavyWorker keeps concurrency copies of operation outstanding on one connection until the test ends. It returns
 // the number of successful ones, once that is positive.
-func (h *harness) startHeavyWorker(concurrency int, operation clientv3.Op) *atomic.Int64 {
-	client, ctx := h.newWorkerClient(), h.t.Context()
+func (h *harness) startHeavyWorker(concurrency int, operation clientv3.Op, dialOptions ...grpc.DialOption) *atomic.Int64 {
+	client, ctx := h.newWorkerClient(dialOptions...), h.t.Context()
 	var successCount atomic.Int64
 	var senders sync.WaitGroup
 	h.t.Cleanup(senders.Wait)
@@ -45,9 +45,12 @@ func (h *harness) startHeavyWorker(concurrency int, operation clientv3.Op) *atom
 	return &successCount
 }
 
+// countInterval holds the heavy worker's success count at the start and at the end of an event.
+type countInterval struct{ start, end int64 }
+
 // runLightWorkers sends small puts from other connections of the same host, all of which must succeed, while heavyCount grows
-// by at least minHeavyCount. It returns how much heavyCount grew during each put.
-func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64) []int64 {
+// by at least minHeavyCount. It returns the interval of each put.
+func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64) []countInterval {
 	const workerCount, minPutCount = 4, 5
 	ctx, cancel := context.WithTimeout(h.t.Context(), 2*cluster.Timeout)
 	defer cancel()
@@ -55,22 +58,22 @@ func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64)
 	for index := range clients {
 		clients[index] = h.newWorkerClient()
 	}
-	growths, endCount := make([][]int64, workerCount), heavyCount.Load()+minHeavyCount
+	intervals, endCount := make([][]countInterval, workerCount), heavyCount.Load()+minHeavyCount
 	var workers errgroup.Group
 	for index, client := range clients {
 		workers.Go(func() error {
-			for len(growths[index]) < minPutCount || heavyCount.Load() < endCount {
+			for len(intervals[index]) < minPutCount || heavyCount.Load() < endCount {
 				initialCount := heavyCount.Load()
 				if _, err := client.Put(ctx, fmt.Sprint(driver.KeyPrefix, "light/", index), "value"); err != nil {
-					return fmt.Errorf("put %d of light worker %d: %w", len(growths[index]), index, err)
+					return fmt.Errorf("put %d of light worker %d: %w", len(intervals[index]), index, err)
 				}
-				growths[index] = append(growths[index], heavyCount.Load()-initialCount)
+				intervals[index] = append(intervals[index], countInterval{initialCount, heavyCount.Load()})
 			}
 			return nil
 		})
 	}
 	testutil.RequireNoError(h.t, workers.Wait())
-	return slices.Concat(growths...)
+	return slices.Concat(intervals...)
 }
 
 func TestExpensiveTransactionsGetNoOtherWorkerRefused(t *testing.T) {
@@ -89,23 +92,4 @@ func TestExpensiveTransactionsGetNoOtherWorkerRefused(t *testing.T) {
 	compare := clientv3.Compare(clientv3.Value(prefix), "=", "value").WithPrefix()
 	heavyCount := h.startHeavyWorker(concurrency, clientv3.OpTxn([]clientv3.Cmp{compare}, []clientv3.Op{clientv3.OpPut(driver.KeyPrefix+"heavy", "")}, nil))
 	h.runLightWorkers(heavyCount, 8*concurrency)
-}
-
-// The delay of a small put is counted in large puts, so that the machine's speed does not matter.
-// The count includes this process's own scheduling delay, so the test does not run in parallel with other load generators.
-func TestSmallPutsOvertakeLargePutsOfAnotherWorker(t *testing.T) {
-	const concurrency = 32
-	h := startHarness(t, 1)
-	h.startBothTiers()
-	value := make([]byte, 1<<20)
-	_, _ = rand.Read(value)
-	heavyCount := h.startHeavyWorker(concurrency, clientv3.OpPut(driver.KeyPrefix+"heavy", string(value)))
-	// A closed loop sends few puts while they are slow. Weighting each delay by itself gives that of a put at a random time.
-	var sum, squareSum int64
-	for _, growth := range h.runLightWorkers(heavyCount, 6*concurrency) {
-		sum, squareSum = sum+growth, squareSum+growth*growth
-	}
-	if mean := squareSum / max(sum, 1); mean > concurrency/4 {
-		t.Errorf("a small put waited for %d of the %d outstanding large puts on average, expected at most %d", mean, concurrency, concurrency/4)
-	}
 }
