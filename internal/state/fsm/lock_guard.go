@@ -119,11 +119,14 @@ func (m *Machine) hasGuard(holderKey []byte) bool {
 }
 
 // deleteGuards is the last step of transaction, so that a put of NAME in the same transaction stays.
+// That includes one with a guard's value, because a revision has at most one event per key.
 func (m *Machine) deleteGuards(transaction *mvcc.Transaction) {
 	//nolint:intrange // deleteKey may append.
 	for index := 0; index < len(m.deletedHolderKeys); index++ {
-		if holderKey := m.deletedHolderKeys[index]; m.hasGuard(holderKey) {
-			m.deleteKey(transaction, coord.ParseName(holderKey))
+		holderKey := m.deletedHolderKeys[index]
+		name := coord.ParseName(holderKey)
+		if m.hasGuard(holderKey) && m.store.GetUncommitted(name).ModRevision <= m.store.GetRevision() {
+			m.deleteKey(transaction, name)
 		}
 	}
 	clear(m.deletedHolderKeys)

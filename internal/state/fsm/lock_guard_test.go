@@ -89,6 +89,13 @@ func TestPutCannotTakeProtectedName(t *testing.T) {
 	m.requireEvents(buildPut("a", 2), "1:put a")
 }
 
+func TestPutOfGuardValueOutlastsDeletionOfHolderInSameTransaction(t *testing.T) {
+	m := newLockMachine(t)
+	m.acquireLock("a", 1)
+	put := &pb.PutRequest{Key: []byte("a"), Value: []byte("a/1"), Lease: 1}
+	m.requireEvents(buildTxn(put, buildDelete("a/1", "")), "1:put a 1:delete a/1")
+}
+
 func TestEarlierTryLockDelaysGrant(t *testing.T) {
 	for name, end := range map[string]proto.Message{
 		"delete":        buildDelete("a", ""),
