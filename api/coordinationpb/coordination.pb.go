@@ -30,7 +30,7 @@ const (
 )
 
 // A watch event for the key of a contender that Acquire or a call of etcd's services created has this
-// value in field 20850 of its KeyValue.
+// value in field 20850 of its KeyValue. A proxy may omit the field: after a put event without it, call ListContenders.
 type ContenderState int32
 
 const (

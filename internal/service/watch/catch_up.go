@@ -307,6 +307,7 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 			r.page = page.getSuffix(prefix.next.Revision)
 		}
 		if prefix.byteCount > maxBytes {
+			page, prefix.byteCount = s.shard.removeContenderStates(page, prefix)
 			s.backlog.transfer = &transfer{read: r, position: query.From, response: prefix, isMeasured: true}
 			if s.backlog.transfer.sendPage(page); s.getTransfer() != nil {
 				r.page = nil

@@ -37,6 +37,9 @@ type Options struct {
 	Limits    Limits
 	Scheduler Scheduler
 	Logger    *slog.Logger
+	// HasMixedEncodings means that two pages of one position may differ in whether their events have a
+	// kv.ContenderState, as when a proxy moves between upstreams of releases 0.4 and 0.5.
+	HasMixedEncodings bool
 }
 
 // SetDefaults replaces the zero fields.

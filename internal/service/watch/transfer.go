@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv"
+	"quorate/internal/wire"
 )
 
 // maxResponseBytes leaves room for the other fields in the largest message that a gRPC client accepts.
@@ -52,8 +53,12 @@ func (t *transfer) advanceTransfer() bool {
 		query, toRevision := r.buildQuery(t.position)
 		if !t.isMeasured {
 			query.From, query.IsMeasurement = t.response.next, true
+			query.OmitsContenderState = r.stream.shard.hub.options.HasMixedEncodings
 		}
 		page = r.readPage(query, toRevision)
+		if page != nil {
+			page, _ = r.stream.shard.removeContenderStates(page, eventPrefix{len(page.Events), page.EventCount, page.Next})
+		}
 	}
 	switch {
 	case page == nil:
@@ -66,6 +71,21 @@ func (t *transfer) advanceTransfer() bool {
 		t.addMeasurement(page)
 	}
 	return true
+}
+
+// removeContenderStates returns a page that starts with the events of prefix without their kv.ContenderState, and
+// the size of those. A transfer counts bytes across pages, so with Options.HasMixedEncodings it uses the only encoding
+// that every page can be converted to.
+func (s *shard) removeContenderStates(page *Page, prefix eventPrefix) (result *Page, byteCount int) {
+	if !s.hub.options.HasMixedEncodings || !wire.MayHaveContenderState(page.Events[:prefix.byteCount]) {
+		return page, prefix.byteCount
+	}
+	events := wire.RemoveContenderStates(page.Events[:prefix.byteCount])
+	if len(events) == prefix.byteCount {
+		// Only a key or a value had the field's tag, so the stream can still share page.
+		return page, prefix.byteCount
+	}
+	return &Page{Events: events, ByteCount: len(events), EventCount: prefix.eventCount, Next: prefix.next}, len(events)
 }
 
 func (t *transfer) addMeasurement(page *Page) {
