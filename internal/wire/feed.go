@@ -176,10 +176,14 @@ type FeedResponse struct {
 	Page        FeedPage
 	// Events is the input for NewEventReader.
 	Events []byte
+	// HasContenderStates means that no process has removed a kv.ContenderState from the events, or from a measurement
+	// that has asked for them.
+	HasContenderStates bool
 }
 
 // AppendPrefix appends all fields except the events, which follow as they are, or through AppendDeltaEvents or AppendCompressedEvents.
 func (r *FeedResponse) AppendPrefix(buffer []byte) []byte {
+	buffer = AppendBool(buffer, 8, r.HasContenderStates)
 	if page := &r.Page; page.FetchID != 0 {
 		buffer, offset := BeginMessage(buffer, 7)
 		buffer = AppendInt(AppendInt(AppendInt(buffer, 1, page.FetchID), 2, page.CompactRevision), 3, page.Next.Revision)
@@ -234,6 +238,8 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 				FetchID: m.integers[1], CompactRevision: m.integers[2], Next: kv.Position{Revision: m.integers[3], EventIndex: m.integers[4]},
 				EventCount: int(m.integers[5]), MeasuredBytes: int(m.integers[6]),
 			}
+		case 8<<3 | VarintType:
+			r.HasContenderStates = reader.Varint != 0
 		case eventsField<<3 | BytesType:
 			r.Events = bytes.Clone(remaining)
 			return nil

@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cpb "quorate/api/coordinationpb"
 	"quorate/internal/testutil"
@@ -55,7 +57,7 @@ func startStalledWatch(
 }
 
 // Only this release sends the state of a contender, so the two rack proxies encode the same events differently.
-func TestLargeWatchResponseSurvivesChangeOfUpstreamRelease(t *testing.T) {
+func TestLargeWatchResponseStaysIntactAcrossUpstreamReleases(t *testing.T) {
 	t.Parallel()
 	const contenderCount = 200
 	value := bytes.Repeat([]byte("v"), 10<<10)
@@ -65,10 +67,21 @@ func TestLargeWatchResponseSurvivesChangeOfUpstreamRelease(t *testing.T) {
 	coordination := cpb.NewCoordinationClient(client.ActiveConnection())
 	rack := c.StartProxy()
 	host := c.StartProxyTo([]string{rack.ClientAddress})
-	for _, nextCommandPrefix := range [][]string{previousRelease.getCommandPrefix(t), nil} {
+	previousPrefix := previousRelease.getCommandPrefix(t)
+	for index, step := range []struct {
+		nextCommandPrefix []string
+		expectedCode      codes.Code
+		hasStates         bool
+	}{
+		{nil, codes.OK, true},
+		// grpc-go reports the incomplete message instead of the status that follows it.
+		{previousPrefix, codes.Internal, false},
+		{nil, codes.OK, false},
+		{previousPrefix, codes.OK, false},
+	} {
 		leaseID := testutil.RequireResult(client.Grant(ctx, 600))(t).ID
-		for index := range contenderCount {
-			request := &cpb.AcquireRequest{Name: fmt.Append(nil, "lock/", index), Lease: int64(leaseID), Value: value}
+		for number := range contenderCount {
+			request := &cpb.AcquireRequest{Name: fmt.Append(nil, "lock/", number), Lease: int64(leaseID), Value: value}
 			testutil.RequireResult(coordination.Acquire(ctx, request))(t)
 		}
 		revision := testutil.RequireResult(client.Revoke(ctx, leaseID))(t).Header.Revision
@@ -77,18 +90,23 @@ func TestLargeWatchResponseSurvivesChangeOfUpstreamRelease(t *testing.T) {
 		})
 
 		rack.Kill()
-		rack.CommandPrefix = nextCommandPrefix
+		rack.CommandPrefix = step.nextCommandPrefix
 		rack.Start()
 		rack.WaitUntilReady()
+		response, err := stream.Recv()
+		if status.Code(err) != step.expectedCode {
+			t.Fatalf("step %d: the watch returned the error %v, expected code %v", index, err, step.expectedCode)
+		}
 		deletedKeys := map[string]bool{}
-		for _, event := range testutil.RequireResult(stream.Recv())(t).Events {
-			if !bytes.Equal(event.PrevKv.GetValue(), value) {
-				t.Fatalf("the deletion of %q has a corrupt previous value", event.Kv.GetKey())
+		for _, event := range response.GetEvents() {
+			hasState := len(event.PrevKv.ProtoReflect().GetUnknown()) > 0
+			if !bytes.Equal(event.PrevKv.GetValue(), value) || hasState != step.hasStates {
+				t.Fatalf("step %d: the deletion of %q has the previous version %.200v", index, event.Kv.GetKey(), event.PrevKv)
 			}
 			deletedKeys[string(event.Kv.Key)] = true
 		}
-		if len(deletedKeys) != contenderCount {
-			t.Fatalf("the response deletes %d keys, expected %d", len(deletedKeys), contenderCount)
+		if err == nil && len(deletedKeys) != contenderCount {
+			t.Fatalf("step %d: the response deletes %d keys, expected %d", index, len(deletedKeys), contenderCount)
 		}
 	}
 }

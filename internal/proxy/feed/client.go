@@ -90,7 +90,6 @@ type Client struct {
 func New(upstream Upstream, options Options) *Client {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.Watch.SetDefaults()
-	options.Watch.HasMixedEncodings = true
 	// One downstream proxy must not use all subscriptions that the upstream allows this one.
 	options.Watch.Limits.WatchesPerProxy /= 2
 	metadataPairs := []string{wire.FeedDeltaKey, wire.FeedDeltaVersion, wire.FeedContenderStateKey, "true"}
@@ -267,6 +266,9 @@ func (n *connection) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 		return
 	}
 	c := n.client
+	if !response.HasContenderStates {
+		c.Hub.NotifyMissingStates()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {

@@ -293,7 +293,7 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 		r.isBulk = true
 		s.backlog.queuedReads.pushBack(r)
 	case page.Next.EventIndex > 0:
-		s.backlog.transfer = &transfer{read: r, position: query.From, response: eventPrefix{next: query.From}}
+		r.startTransfer(query.From, eventPrefix{next: query.From})
 	default:
 		r.isBulk = r.isBulk || len(page.Events) >= s.shard.limits.PageBytes/smallPageDivisor/2
 		maxBytes := max(writableBytes, s.shard.limits.OverrunBytes)
@@ -307,8 +307,9 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 			r.page = page.getSuffix(prefix.next.Revision)
 		}
 		if prefix.byteCount > maxBytes {
-			page, prefix.byteCount = s.shard.removeContenderStates(page, prefix)
-			s.backlog.transfer = &transfer{read: r, position: query.From, response: prefix, isMeasured: true}
+			started := r.startTransfer(query.From, prefix)
+			started.isMeasured = true
+			page, started.response.byteCount = started.convertPage(page, prefix)
 			if s.backlog.transfer.sendPage(page); s.getTransfer() != nil {
 				r.page = nil
 			}

@@ -171,6 +171,7 @@ func (f *feed) flushFeed() bool {
 	f.update.Header.Revision = cmp.Or(f.replayRevision, owner.position) - 1
 	f.sentRevision = f.update.Header.Revision
 	f.setUnchangedRevisions()
+	f.update.HasContenderStates = f.hasContenderStates()
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
 	f.dropEvents()
@@ -223,6 +224,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	if owner.heldBytes < owner.limits.HeldBytes && byteCount <= owner.limits.PageBytes && f.compressEvents(page.Events[:byteCount], false) {
 		page, byteCount = &Page{Events: owner.compressed, IsTransient: true}, len(owner.compressed)
 	}
+	response.HasContenderStates = f.hasContenderStates()
 	owner.message = response.AppendPrefix(owner.message[:0])
 	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
 	f.sendPage(page, byteCount)

@@ -37,9 +37,6 @@ type Options struct {
 	Limits    Limits
 	Scheduler Scheduler
 	Logger    *slog.Logger
-	// HasMixedEncodings means that two pages of one position may differ in whether their events have a
-	// kv.ContenderState, as when a proxy moves between upstreams of releases 0.4 and 0.5.
-	HasMixedEncodings bool
 }
 
 // SetDefaults replaces the zero fields.
@@ -62,6 +59,8 @@ type Hub struct {
 	changeCount atomic.Uint64
 	// grantCount counts the calls of NotifyGrant.
 	grantCount atomic.Uint64
+	// hasMixedEncodings is set for good by NotifyMissingStates.
+	hasMixedEncodings atomic.Bool
 
 	// storePages is shared by the readers of OpenStoreReader.
 	storePages *PageCache

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv"
-	"quorate/internal/wire"
 )
 
 // maxResponseBytes leaves room for the other fields in the largest message that a gRPC client accepts.
@@ -32,6 +31,16 @@ type transfer struct {
 	page *Page
 
 	isMeasured, hasSentPrefix, hasSentFragment bool
+	// omitsContenderState is the value of Hub.hasMixedEncodings at the start of the response.
+	omitsContenderState bool
+}
+
+// startTransfer follows the read of the page at position, so that the choice of the encoding covers that page.
+func (r *pageRead) startTransfer(position kv.Position, response eventPrefix) *transfer {
+	started := &transfer{read: r, position: position, response: response}
+	started.omitsContenderState = r.stream.shard.hub.hasMixedEncodings.Load()
+	r.stream.backlog.transfer = started
+	return started
 }
 
 func (s *stream) getTransfer() *transfer {
@@ -53,11 +62,15 @@ func (t *transfer) advanceTransfer() bool {
 		query, toRevision := r.buildQuery(t.position)
 		if !t.isMeasured {
 			query.From, query.IsMeasurement = t.response.next, true
-			query.OmitsContenderState = r.stream.shard.hub.options.HasMixedEncodings
+			query.OmitsContenderState = t.omitsContenderState
 		}
 		page = r.readPage(query, toRevision)
+		if t.omitsContenderState != r.stream.shard.hub.hasMixedEncodings.Load() {
+			r.stream.finishStream(errEncodingChanged)
+			return false
+		}
 		if page != nil {
-			page, _ = r.stream.shard.removeContenderStates(page, eventPrefix{len(page.Events), page.EventCount, page.Next})
+			page, _ = t.convertPage(page, eventPrefix{len(page.Events), page.EventCount, page.Next})
 		}
 	}
 	switch {
@@ -71,21 +84,6 @@ func (t *transfer) advanceTransfer() bool {
 		t.addMeasurement(page)
 	}
 	return true
-}
-
-// removeContenderStates returns a page that starts with the events of prefix without their kv.ContenderState, and
-// the size of those. A transfer counts bytes across pages, so with Options.HasMixedEncodings it uses the only encoding
-// that every page can be converted to.
-func (s *shard) removeContenderStates(page *Page, prefix eventPrefix) (result *Page, byteCount int) {
-	if !s.hub.options.HasMixedEncodings || !wire.MayHaveContenderState(page.Events[:prefix.byteCount]) {
-		return page, prefix.byteCount
-	}
-	events := wire.RemoveContenderStates(page.Events[:prefix.byteCount])
-	if len(events) == prefix.byteCount {
-		// Only a key or a value had the field's tag, so the stream can still share page.
-		return page, prefix.byteCount
-	}
-	return &Page{Events: events, ByteCount: len(events), EventCount: prefix.eventCount, Next: prefix.next}, len(events)
 }
 
 func (t *transfer) addMeasurement(page *Page) {
@@ -129,7 +127,7 @@ func (t *transfer) sendPage(page *Page) {
 	case response.byteCount > 0:
 		t.position, t.skippedBytes = page.Next, t.skippedBytes-len(page.Events)
 	case response.next.EventIndex > 0:
-		*t = transfer{read: t.read, position: response.next, response: eventPrefix{next: response.next}, hasSentFragment: true}
+		t.read.startTransfer(response.next, eventPrefix{next: response.next}).hasSentFragment = true
 	default:
 		t.completeTransfer()
 	}

@@ -107,7 +107,8 @@ func (s *overlapSimulation) applyToBoth(request proto.Message) {
 	s.slow.Apply(s.slow.buildCommand(request), &slowResult)
 	s.restarting.Apply(s.restarting.buildCommand(request), &restartingResult)
 	requireEqual(s.t, fmt.Sprint("the outcome of ", request),
-		fmt.Sprint(slowResult.Err, slowResult.Response), fmt.Sprint(restartingResult.Err, restartingResult.Response))
+		fmt.Sprintf("%v %x", slowResult.Err, slowResult.Response),
+		fmt.Sprintf("%v %x", restartingResult.Err, restartingResult.Response))
 }
 
 // fillRanges makes the range deletes of request large.
