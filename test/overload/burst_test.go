@@ -74,8 +74,12 @@ func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
 }
 
+// It runs in its own process, so that its clients' renewals share no run queue with the other tests' load generators.
 func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
 	t.Parallel()
+	if cluster.RerunInNetworkNamespace(t) {
+		return
+	}
 	// The link carries about 430 requests a second.
 	const linkBytesPerSecond, burstRate = 100_000, 1300
 	h := startHarness(t, 4)
