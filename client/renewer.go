@@ -22,9 +22,9 @@ type renewer struct {
 	mutex sync.Mutex
 	// primary is nil until a renewal needs it. alternative is nil unless a renewal was late on both other connections.
 	primary, alternative *link
-	// alternativeOpenTime is a readClock time. All leases share the alternative, which bounds the rate of handshakes.
-	alternativeOpenTime time.Duration
-	addressIndex        int
+	// These are readClock times. They bound the rate of handshakes for any number of leases.
+	primaryOpenTime, alternativeOpenTime time.Duration
+	addressIndex                         int
 }
 
 // assumedIdentity is that of a renewal link before its first answer. Its first renewal replaces the probe of other
@@ -33,7 +33,7 @@ var assumedIdentity = &serverIdentity{}
 
 // renewLease returns the first definite answer, or the cause of the end of s. It adds an attempt at every hedgeDelay.
 func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) renewal {
-	primary := r.getPrimary(s.cluster)
+	primary := r.getPrimary(s.cluster, hedgeDelay)
 	ticker := time.NewTicker(hedgeDelay)
 	defer ticker.Stop()
 	stream := primary.renewals.Load()
@@ -87,7 +87,8 @@ func (r *renewer) renewWithHedging(
 			if !isLate {
 				break
 			}
-			if alternative := r.getAlternative(s.cluster, hedgeDelay); alternative != attemptedAlternative {
+			alternative := r.getAlternative(s.cluster, hedgeDelay)
+			if alternative != nil && alternative != attemptedAlternative {
 				attemptedAlternative = alternative
 				go r.renewOnLink(ctx, s, alternative, answers)
 			}
@@ -188,31 +189,39 @@ func (r *renewer) selectPrimary(
 	r.alternative = nil
 }
 
-// getPrimary opens a link to the endpoint of the main connection if it has none.
-func (r *renewer) getPrimary(c *cluster) *link {
+// getPrimary opens a link to the endpoint of the main connection if it has none. It keeps a broken one that is younger
+// than hedgeDelay, so that renewals go to the main connection.
+func (r *renewer) getPrimary(c *cluster, hedgeDelay time.Duration) *link {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.primary == nil || r.primary.cluster != c || r.primary.isBroken.Load() {
+	if r.primary == nil || r.primary.cluster != c ||
+		r.primary.isBroken.Load() && isOpeningDue(r.primaryOpenTime, hedgeDelay) {
 		retireLink(r.primary)
 		address := r.connection.selector.current.Load().address
 		r.addressIndex = slices.Index(r.connection.addresses, address)
 		r.primary = r.openLink(c, address)
+		r.primaryOpenTime = readClock()
 	}
 	return r.primary
 }
 
 // getAlternative opens a link to the next endpoint unless the last one is younger than hedgeDelay.
+// It returns nil if that one has been retired.
 func (r *renewer) getAlternative(c *cluster, hedgeDelay time.Duration) *link {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The margin covers the jitter of the caller's ticker.
-	if r.alternative == nil || r.alternative.cluster != c || readClock()-r.alternativeOpenTime > hedgeDelay*3/4 {
+	if r.alternative != nil && r.alternative.cluster != c || isOpeningDue(r.alternativeOpenTime, hedgeDelay) {
 		retireLink(r.alternative)
 		r.addressIndex = (r.addressIndex + 1) % len(r.connection.addresses)
 		r.alternative = r.openLink(c, r.connection.addresses[r.addressIndex])
 		r.alternativeOpenTime = readClock()
 	}
 	return r.alternative
+}
+
+// isOpeningDue reports whether about hedgeDelay has passed since openTime. The margin covers the jitter of a ticker.
+func isOpeningDue(openTime, hedgeDelay time.Duration) bool {
+	return readClock()-openTime > hedgeDelay*3/4
 }
 
 // openLink returns a link that connects at its first call, and is closed at the end of c.

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import os
 import signal
 import sys
 import threading
@@ -133,6 +134,16 @@ def test_lost_release_does_not_hide_lost_lock(client: quorate.Client, intercepto
         client.delete_key(lock.key)
 
 
+@pytest.mark.xfail(reason="loss_revision does not name the lost lock", run=bool(os.environ.get("QUORATE_KNOWN_ISSUES")))
+def test_known_issue_lost_release_beside_lost_lock_is_unconfirmed(
+    client: quorate.Client, interceptors: Interceptors
+) -> None:
+    other = client.acquire_lock("other")
+    with client.acquire_lock("job"):
+        lose_next_call(interceptors, "Release", is_executed=True)
+        client.run_transaction(quorate.Delete(other.key))
+
+
 def test_rejected_release_ends_with_its_lease(client: quorate.Client, interceptors: Interceptors) -> None:
     async def deny_call(*_: object) -> object:
         raise quorate.RequestError("PERMISSION_DENIED", "etcdserver: permission denied")
@@ -176,6 +187,25 @@ def test_close_during_transfer_leaves_no_key(
             client.put_key("key", "", lock.lease_id)
         lock.close()
         wait_until(lambda: not client.list_keys("job/"))
+
+
+def test_with_block_that_ends_during_transfer_reports_no_loss(
+    client: quorate.Client, interceptors: Interceptors
+) -> None:
+    is_executed = threading.Event()
+
+    async def delay_response(context: Context, _: Message, send: Send) -> object:
+        response = await send()
+        is_executed.set()
+        await context.sleep_unless_ended(0.5)
+        return response
+
+    interceptors["Transfer"] = delay_response
+    with client.acquire_lock("other"):
+        with client.acquire_lock("job") as lock:
+            threading.Thread(target=lambda: lock.lease_id).start()
+            assert is_executed.wait(TIMEOUT)
+        assert not client.list_keys("job/")
 
 
 def test_sigint_withdraws_waiter(client: quorate.Client) -> None:

@@ -4,6 +4,8 @@ import contextlib
 import signal
 import subprocess
 import threading
+import time
+from unittest import mock
 
 import pytest
 from conftest import TIMEOUT, Deployment, find_free_address, start_acquisition, wait_until
@@ -96,3 +98,16 @@ def test_renewal_replaces_revoked_token(deployment: Deployment) -> None:
         deployment.run_program(f"quorate revoke tokens {flags} --timeout {TIMEOUT}s")
         assert not session.wait_until_ended(TTL)
         assert cluster.token not in (None, first_token)
+
+
+def test_leases_share_new_connections_during_outage(deployment: Deployment, monkeypatch: pytest.MonkeyPatch) -> None:
+    replica = deployment.start_replica()
+    client = deployment.open_client(10)
+    sessions = [client.open_session() for _ in range(300)]
+    open_link = mock.Mock(wraps=_RenewalLink)
+    monkeypatch.setattr("quorate._renewer._RenewalLink", open_link)
+    replica.kill()
+    start_time = time.monotonic()
+    wait_until(lambda: not any(session.is_valid() for session in sessions))
+    # One link may replace a broken one in each 1% of the TTL.
+    assert 0 < open_link.call_count < 20 * (time.monotonic() - start_time)

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,4 +67,55 @@ func TestRetriesOfRejectedRenewalsAreLimited(t *testing.T) {
 		t.Fatalf("%d sessions sent %d renewals on %d streams, expected 1 to 12 each on at most 16 streams",
 			sessionCount, renewalCount.Load(), streamCount.Load())
 	}
+}
+
+func TestLateRenewalsShareTheirConnections(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 500
+	stock := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	var addresses sync.Map
+	var connectionCount atomic.Int64
+	endpoint := startRelay(t, stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+		if method != etcdserverpb.Lease_LeaseKeepAlive_FullMethodName {
+			return forwardCall(stream)
+		}
+		caller, _ := peer.FromContext(stream.Context())
+		if _, isKnown := addresses.LoadOrStore(caller.Addr, true); !isKnown {
+			connectionCount.Add(1)
+		}
+		return delayRenewals(stream, time.Second)
+	})
+	store := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 4 * time.Second})
+	startTime := time.Now()
+	for range sessionCount {
+		testutil.RequireResult(store.NewSession(t.Context()))(t)
+		// The renewals then start and end at different times.
+		time.Sleep(4 * time.Millisecond)
+	}
+	time.Sleep(2 * time.Second)
+	// The client can replace its two connections for renewals about once in 10% of the TTL.
+	maxCount := 3 * int64(time.Since(startTime)/(400*time.Millisecond))
+	if count := connectionCount.Load(); count > maxCount {
+		t.Fatalf("the renewals have used %d connections, expected at most %d", count, maxCount)
+	}
+}
+
+// delayRenewals answers each renewal of stream after delay.
+func delayRenewals(stream grpc.ServerStream, delay time.Duration) error {
+	type receivedRenewal struct {
+		leaseID     int64
+		receiveTime time.Time
+	}
+	renewals := make(chan receivedRenewal, 1<<16)
+	go func() {
+		defer close(renewals)
+		for request := (&coordinationpb.RenewRequest{}); stream.RecvMsg(request) == nil; {
+			renewals <- receivedRenewal{request.Lease, time.Now()}
+		}
+	}()
+	for renewal := range renewals {
+		time.Sleep(delay - time.Since(renewal.receiveTime))
+		_ = stream.SendMsg(&coordinationpb.RenewResponse{Lease: renewal.leaseID, TtlSeconds: 4})
+	}
+	return nil
 }

@@ -240,6 +240,11 @@ class Contender(Ownership):
         return LeaseUnconfirmedError("the response to the lock's release was lost")
 
     async def confirm_ownership(self, context: Context) -> None:
+        if self._transfer_ended:
+            # A Release would not find a key that has just moved.
+            await context.wait_for_flag(self._transfer_ended)
+            context.raise_if_ended()
+            self.context.raise_if_ended()
         if self._has_own_lease:
             with Context(context, self.context) as read_context:
                 listed, revision = await self.connection.list_contenders(read_context, self.name, self._lease.id)

@@ -23,6 +23,8 @@ _RENEW_FRACTION = 0.2
 _POLL_FRACTION = 0.02
 # After this time without an answer, the renewal is also sent on another connection.
 _HEDGE_FRACTION = 0.05
+# The minimum interval between links that replace a broken one, for any number of leases.
+_REOPENING_FRACTION = 0.01
 # The pause after a rejection, such as a denied permission.
 _REJECTION_FRACTION = 0.1
 # The limit of leases that are being renewed. More would wait in this process, and so look like a slow server.
@@ -122,6 +124,9 @@ class Renewer:
         with Context(lease.context) as context:
             suspect = None
             while not answers and not context.has_ended():
+                if (reopening_delay := self._get_reopening_delay(lease)) > 0:
+                    await context.sleep_unless_ended(reopening_delay)
+                    continue
                 renewal_link = self._choose_link(suspect, hedge_delay)
                 if renewal_link not in busy_links:
                     busy_links.add(renewal_link)
@@ -152,6 +157,11 @@ class Renewer:
         except RequestError as error:
             return error
         return None
+
+    def _get_reopening_delay(self, lease: Lease) -> float:
+        if not self._preferred or not self._preferred.link.is_broken:
+            return 0
+        return self._preferred.open_time + min(_REOPENING_FRACTION * lease.ttl, MAX_RETRY_DELAY) - read_clock()
 
     def _choose_link(self, suspect: _RenewalLink | None, hedge_delay: float) -> _RenewalLink:
         """Return the link for an attempt. suspect is that of the previous attempt, which is late or has failed."""
