@@ -111,7 +111,9 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{checkerResponses, "Wait before the grant", func(r *Record) { r.Calls[4].setRevision(6) }},
 		{checkerResponses, "revision against real time", func(r *Record) { r.Calls[1].setRevision(6) }},
 		{checkerResponses, "false loss", func(r *Record) { r.Calls[3].Request = r.Calls[4].Request }},
-		{checkerLossRevision, "unreported mark", func(r *Record) { r.Calls[2].Response.(*pb.RenewResponse).LossRevision = 4 }},
+		{checkerLossRevision, "unreported mark", func(r *Record) {
+			r.Calls[2].Response.(*pb.RenewResponse).LossRevision = 4
+		}},
 	}
 	for _, c := range cases {
 		t.Run(c.checkerName+"/"+c.name, func(t *testing.T) {

@@ -135,7 +135,8 @@ func (e lockEnvironment) runBlockedCalls(c *lockcheck.Client) {
 	}
 }
 
-// waitForBlockedQueue gives the cluster settleTimeout to delete the keys of canceled calls. The checkers report the rest.
+// waitForBlockedQueue gives the cluster settleTimeout to delete the keys of canceled calls.
+// The checkers report the rest.
 func (r *Recorder) waitForBlockedQueue() {
 	_ = retryRequest("count the keys of canceled calls", func(ctx context.Context) error {
 		response, err := r.balanced.Get(ctx, r.getLockNames().GetBlocked(), clientv3.WithPrefix(), clientv3.WithCountOnly())
