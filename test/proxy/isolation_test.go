@@ -18,7 +18,6 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
-	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
@@ -45,17 +44,9 @@ func requireOtherWorkerSucceeds(t *testing.T, proxy *cluster.Endpoint) {
 	testutil.RequireResult(pb.NewLeaseClient(conn).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: 1}))(t)
 }
 
-// openExchange opens a batch stream with the handshake of a proxy.
-func openExchange(t *testing.T, conn *grpc.ClientConn) grpc.ClientStream {
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	ctx := metadata.AppendToOutgoingContext(newContext(t), batchrpc.BuildHandshakeMetadata(0)...)
-	codec := grpc.ForceCodec(grpcbridge.RawCodec{})
-	return testutil.RequireResult(conn.NewStream(ctx, description, batchrpc.ExchangeMethod, codec))(t)
-}
-
 // openBatchStream acts as a downstream proxy, and defines an anonymous caller with handle 0.
 func openBatchStream(t *testing.T, upstream *cluster.Endpoint) grpc.ClientStream {
-	stream := openExchange(t, dialWithSmallWindow(t, upstream.ClientAddress))
+	stream := cluster.OpenExchange(t, dialWithSmallWindow(t, upstream.ClientAddress))
 	testutil.RequireNoError(t, stream.SendMsg(new(make([]byte, 7))))
 	return stream
 }

@@ -77,7 +77,7 @@ func callDuringPause(paused *cluster.Process, calls map[string]func() error) map
 // buildBatchedPut returns a put of hostPut as a proxy sends it, on a stream that is open. The put has no error if it is answered.
 func buildBatchedPut(t *testing.T, conn *grpc.ClientConn, token string) func() error {
 	const secret = 7
-	stream := openExchange(t, conn)
+	stream := cluster.OpenExchange(t, conn)
 	caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
 	register := protowire.AppendBytes([]byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: secret}).Encode())
 	testutil.RequireNoError(t, stream.SendMsg(new(slices.Concat(caller, register))))

@@ -48,7 +48,7 @@ func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Me
 	token := testutil.RequireResult(client.Authenticate(ctx, "root", "password"))(t).Token
 	// exchangeMessage sends one request as a proxy does, for a caller with token.
 	exchangeMessage := func(token string, header, body []byte) (response []byte) {
-		stream := openExchange(t, client.ActiveConnection())
+		stream := cluster.OpenExchange(t, client.ActiveConnection())
 		caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
 		testutil.RequireNoError(t, stream.SendMsg(new(protowire.AppendBytes(append(caller, header...), body))))
 		testutil.RequireNoError(t, stream.RecvMsg(&response))
