@@ -14,6 +14,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/client"
+	"quorate/internal/kv"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
 )
@@ -38,36 +39,20 @@ func (o *holderOptions) readQueue(
 	ctx, cancel := o.newRequestContext(ctx)
 	defer cancel()
 	queue := electionQueue{name: name, candidates: map[string]*candidate{}}
-	service := coordinationpb.NewCoordinationClient(store.GetConnection())
-	request := &coordinationpb.ListContendersRequest{Name: []byte(name)}
-	for revision := int64(0); ; {
-		response, err := service.ListContenders(ctx, request)
-		if err != nil {
-			return queue, 0, err
-		}
-		revision = cmp.Or(revision, response.Header.GetRevision())
-		for _, contender := range response.Contenders {
-			queue.addContender(contender)
-		}
-		if len(response.NextPageToken) == 0 {
-			return queue, revision, queue.readWaitMarkers(ctx, store, revision)
-		}
-		request.PageToken = response.NextPageToken
+	// The pages of ListContenders have different revisions, and so omit a candidate that leads and resigns between them.
+	request := name.NewContenderRequest(wire.SelectContenders)
+	response, err := etcdserverpb.NewKVClient(store.GetConnection()).Range(ctx, request)
+	if err != nil {
+		return queue, 0, err
 	}
-}
-
-func (q electionQueue) addContender(contender *coordinationpb.Contender) {
-	if contender.Form == coordinationpb.ContenderForm_CONTENDER_FORM_TRY_LOCK {
-		return
+	for _, keyValue := range response.Kvs {
+		if name.IsContender(keyValue) {
+			// A key that a client has put itself has no state, and no event announces its grant.
+			isWaiting := layout.GetState(keyValue) == kv.ContenderWaiting
+			queue.candidates[string(keyValue.Key)] = &candidate{keyValue: keyValue, isWaiting: isWaiting}
+		}
 	}
-	q.candidates[string(contender.Key)] = &candidate{
-		keyValue: &mvccpb.KeyValue{
-			Key: contender.Key, Value: contender.Value, CreateRevision: contender.Token, ModRevision: contender.ModRevision,
-		},
-		// No event announces the grant of a key that a client has put itself.
-		isWaiting: contender.State == coordinationpb.ContenderState_CONTENDER_STATE_WAITING &&
-			contender.Form != coordinationpb.ContenderForm_CONTENDER_FORM_CLIENT_KEY,
-	}
+	return queue, response.Header.Revision, queue.readWaitMarkers(ctx, store, response.Header.Revision)
 }
 
 // readWaitMarkers finds the waiting candidates of release 0.4's packages.
@@ -94,8 +79,6 @@ func (q electionQueue) applyEvent(keyValue *mvccpb.KeyValue) {
 	key := string(keyValue.Key)
 	previous := q.candidates[key]
 	switch state := wire.FindEventState(keyValue.ProtoReflect().GetUnknown()); {
-	case previous != nil && keyValue.ModRevision <= previous.keyValue.ModRevision:
-		// A later page of the listing has included this change.
 	case !q.name.IsContenderAfter(keyValue, previous != nil):
 		delete(q.candidates, key)
 		q.applyWaitMarker(keyValue)
