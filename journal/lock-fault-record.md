@@ -58,6 +58,7 @@ The contended names had 10,999 holders from `Acquire` (7,762 of package `client`
 with 3,603 puts of guards and 1,495 marks. None of 1,598 canceled `Lock` calls left its key. The other workloads had 175,461 acknowledged writes and 302,835 reads.
 
 The whole suite then passed with all checkers, on 72 clusters. So did the simulator's seeds 125,000,000 to 125,003,299.
+A last run in plaintext, with `-duration 5m -seed 22`, passed 91 pairs of a proxy fault and a random fault.
 
 ## Not covered
 
