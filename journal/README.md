@@ -95,8 +95,10 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
+| | [lock-fault-record](lock-fault-record.md) | Checkers of the Coordination service, and their records under faults |
 | | [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
 | | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
+| | [starved-load-generator](starved-load-generator.md) | Why three overload tests failed on starved cores |
 | | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
