@@ -35,17 +35,18 @@ A proxy of 0.4 still falls back to unnumbered writes, which 0.5 refuses with the
 - A process still ends its incarnation with the marker, because 0.4 takes any other for a legacy process.
 - Stored records of legacy processes load as verifications of no member (`OlderDataOfUnfinalizedPreviousReleaseIsRaised`).
 - The rules for a witness and a commit bound that release 0.1 left on a disk.
+- Release 0.1 saves no record of a replacement's catch-up. So the former machine's disk still counts while its witness exists, under 0.1, 0.4 and 0.5 alike (`KnownIssueSupersededDiskOfFirstReleaseCountsAtUpgrade`). Those of 0.2 and 0.3 do not.
 
 ## Tests withdrawn
 
 | Behavior | Tests |
 |---|---|
-| Older peers | raft: `SupersededLegacyProcessCountsTowardNoMajority`, `LegacyProcessCountsAfterRollbackOfReplacement`, `KnownIssueLegacyProcessCountsAfterRestartOnFormerMachine`, `LeaderOfFirstReleaseVerifiesAgain`, `Version1LeaderLimitsUnsavedEntries`. peer: the three of the quarantine, `EarlierReleaseOnSupersededDiskIsRefused`. upgrade: `KnownIssueRebootAfterRollbackToFirstReleaseCostsWitness`, `KnownIssueTrustDiskRefusesDiskRebuiltByFirstRelease`, `TrustedDiskOfFirstReleaseStaysVerified`. The simulator's check of message versions, and four mutations |
+| Older peers | raft: `SupersededLegacyProcessCountsTowardNoMajority`, `LegacyProcessCountsAfterRollbackOfReplacement`, `KnownIssueLegacyProcessCountsAfterRestartOnFormerMachine`, `LeaderOfFirstReleaseVerifiesAgain`, `Version1LeaderLimitsUnsavedEntries`. peer: the three of the quarantine, `EarlierReleaseOnSupersededDiskIsRefused`. upgrade: `KnownIssueRebootAfterRollbackToFirstReleaseCostsWitness`, `KnownIssueTrustDiskRefusesDiskRebuiltByFirstRelease`. The simulator's check of message versions, and four mutations |
 | Older proxies and upstreams | upgrade: `LargeSerializableReadOfEarlierReplicaSeesOwnWrite`, `KeepAliveStreamOfNewProxyContinuesOnEarlierRelease`, `KnownIssueProxyOfVersion3DeletesKeyOfConcurrentStockMutex`. watchsim: `UpstreamWithoutFeedMethodIsNamedInError` |
 | Writes without a session | batchrpc: `DroppedUnnumberedWriteIsSentAgain`, `LaterWriteWaitsForAbandonedUnnumberedWrite`, `ReadWaitsForLostUnnumberedWrite`. upgrade: `WriteWithoutSessionDoesNotFollowProxyToOtherCluster` and its rack form, `ProxyWithoutSessionAcceptsWriteThatNamesItsCluster` |
 | Serving below version 4 | upgrade: `RevocationEndsTokenProofsInVersion3`, `OnlyFirstRevocationInVersion3EndsTokensOnAllReleases`. The cases for versions 1 to 3 of the proposer's cost check, conditional writes, compression, linked values, reads of moved contenders and the proxy simulation |
 
-The tests of a rolling upgrade, witnesses, replaced processes, `--replace`, the memory limit and a waiter's withdrawal through an old proxy now start from 0.4.
+The tests of a rolling upgrade, witnesses, replaced processes, `--replace` and a waiter's withdrawal through an old proxy now start from 0.4. That of the memory limit starts from 0.3 and 0.4.
 The two expected failures of the former signing key and that of the version 2 token pass, as ordinary tests.
 
 With probes at every version, one mutation survived: a follower that never asks other voters for their term. Its schedule had run at version 2, and the probes now avoided the frozen voters first. `FollowerAsksOtherVotersAfterLostTermAnswers` catches it.

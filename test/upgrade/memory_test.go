@@ -12,13 +12,16 @@ import (
 )
 
 func TestFirstStartAfterUpgradeStaysWithinSmallestMemoryLimit(t *testing.T) {
-	t.Parallel()
+	runForEachRelease(t, releases[2:], checkFirstStartMemory)
+}
+
+func checkFirstStartMemory(t *testing.T, earlier release) {
 	const limitMiB, keyCount = 128, 120
 	value := make([]byte, 100_000)
 	rand.Read(value)
 	// The peak depends on how full the last WAL segment is. One holds about 330 of these puts.
 	for putCount := 900; putCount < 1230; putCount += 80 {
-		c := previousRelease.startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}})
+		c := earlier.startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}})
 		replica, client := c.Replicas[0], c.NewClient()
 		for index := range putCount {
 			testutil.RequireResult(client.Put(t.Context(), fmt.Sprint(index%keyCount), string(value)))(t)
