@@ -16,7 +16,7 @@ import (
 // blockOverheadBytes is charged per block, and per gap, in addition to its content.
 const blockOverheadBytes = 128
 
-// block is one update of the feed. Except for its summary and its index, it is immutable.
+// block is one update of the feed. Except for its summary and its indexes, it is immutable.
 type block struct {
 	firstRevision, lastRevision int64
 	// events may start below firstRevision, if they come from an upstream that was behind the log.
@@ -31,6 +31,9 @@ type block struct {
 	// index is sorted by key.
 	index                  []indexEntry
 	summaryOnce, indexOnce sync.Once
+	// hashedEvents is sorted. It replaces index for single keys, whose searches then read no key.
+	hashedEvents     []hashedEvent
+	hashedEventsOnce sync.Once
 }
 
 // blockSummary describes all events of a block.

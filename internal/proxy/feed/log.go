@@ -217,6 +217,7 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 	*page = watch.Page{Events: page.Events[:0], Next: query.From, IsTransient: true}
 	var searchedGroup *blockGroup
 	var selected blockMask
+	keyHash := hashKey([]byte(query.Key))
 	for index := startIndex; page.Next.Revision < endRevision && len(page.Events) < 2*minBytes; index++ {
 		b := log[index]
 		hasGap := b.hasGap(&query.Selector)
@@ -226,7 +227,9 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 			}
 			break
 		}
-		if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
+		if query.End == "" && r.searchSingleKey(b, &query.Selector, keyHash, toRevision) {
+			page.Cost++
+		} else if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
 			receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision, pageBytes)
 			receivesAll = receivesAll && b.lastRevision <= toRevision
 			switch page.Cost += blockSearchCost; {
@@ -250,14 +253,37 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 	return page
 }
 
+// searchSingleKey appends the events that b has for the selector's key.
+// It returns false instead if b may have no other events, and so can be taken whole.
+func (r *logReader) searchSingleKey(b *block, selector *watch.Selector, keyHash uint32, toRevision int64) bool {
+	found := b.findHashedEvents(keyHash)
+	if len(found) > 0 && len(found) == len(b.hashedEvents) {
+		return false
+	}
+	for _, event := range found {
+		r.appendIfSelected(b.events[event.getOffset():], selector, toRevision)
+	}
+	return true
+}
+
 func (r *logReader) appendMatchingEvents(b *block, selector *watch.Selector, toRevision int64) {
-	page, event := &r.page, &r.events.Event
 	r.offsets = b.findEventOffsets(r.offsets, selector)
 	for _, offset := range r.offsets {
-		r.events = wire.NewEventReader(b.events[offset:])
-		if r.events.Next() && event.ModRevision >= page.Next.Revision && event.ModRevision <= toRevision && !selector.ExcludesType(event) {
-			page.Events, page.EventCount = wire.AppendEvent(page.Events, event, selector.HasPrevious), page.EventCount+1
-		}
+		r.appendIfSelected(b.events[offset:], selector, toRevision)
 	}
-	page.Cost += len(r.offsets)
+}
+
+// appendIfSelected appends the first of events to the page, if it belongs there.
+func (r *logReader) appendIfSelected(events []byte, selector *watch.Selector, toRevision int64) {
+	page := &r.page
+	page.Cost++
+	r.events = wire.NewEventReader(events)
+	event := &r.events.Event
+	if !r.events.Next() || event.ModRevision < page.Next.Revision || event.ModRevision > toRevision {
+		return
+	}
+	if selector.ContainsKey(event.Key) && !selector.ExcludesType(event) {
+		page.Events = wire.AppendEvent(page.Events, event, selector.HasPrevious)
+		page.EventCount++
+	}
 }
