@@ -125,10 +125,13 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	c.mutex.Lock()
 	watched, log := c.findRange(query.Selector), c.log.blocks
 	if r.generation == c.generation && watched != nil && watched.isUnchangedFrom(query) {
-		r.page = watch.Page{Events: r.page.Events[:0], Next: kv.Position{Revision: watched.firstRevision},
-			IsTransient: true}
-		c.mutex.Unlock()
-		return &r.page, false
+		// The page continues in the log, which saves a downstream proxy a second fetch.
+		query.From = kv.Position{Revision: watched.firstRevision}
+		if query.From.Revision > toRevision {
+			r.page = watch.Page{Events: r.page.Events[:0], Next: query.From, IsTransient: true}
+			c.mutex.Unlock()
+			return &r.page, false
+		}
 	}
 	blocks, isComplete := c.log.listBlocks(query.From.Revision)
 	isInLog := r.generation == c.generation && watched != nil && isComplete && query.From.Revision >= watched.firstRevision

@@ -21,7 +21,7 @@ type feed struct {
 	feedIndex
 	subscriptions map[int64]feedSubscription
 	// ranges has one watcher for each distinct range of the subscriptions.
-	ranges  map[Selector]feedRange
+	ranges  map[*group]feedRange
 	callers map[string]feedCaller
 	// firstScanRevision is the highest Approval.FirstScanRevision of the subscriptions.
 	firstScanRevision int64
@@ -53,7 +53,7 @@ type feedCaller struct {
 // AcceptFeed is the rpc.StreamHandler of wire.FeedMethod.
 func (h *Hub) AcceptFeed(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 	s := &stream{transport: transport}
-	s.feed = &feed{stream: s, subscriptions: map[int64]feedSubscription{}, ranges: map[Selector]feedRange{}, callers: map[string]feedCaller{}}
+	s.feed = &feed{stream: s, subscriptions: map[int64]feedSubscription{}, ranges: map[*group]feedRange{}, callers: map[string]feedCaller{}}
 	s.feed.omitsContenderState = transport.GetMetadata(wire.FeedContenderStateKey) != "true"
 	return h.addStream(flushQueue, s)
 }
@@ -156,7 +156,8 @@ func (f *feed) answerSubscribe(r *request) {
 }
 
 func (f *feed) addSubscription(r *request) {
-	subscribed, caller := f.ranges[r.selector], f.callers[r.token]
+	subscribed := f.ranges[f.stream.shard.groups[groupKey{Selector: r.selector, isForFeeds: true}]]
+	caller := f.callers[r.token]
 	if subscribed.subscriptionCount++; subscribed.watcher == nil {
 		subscribed.watcher = f.stream.newWatcher(r)
 		f.indexRange(subscribed.watcher)
@@ -164,7 +165,7 @@ func (f *feed) addSubscription(r *request) {
 	if caller.subscriptionCount++; caller.session == nil {
 		caller.token, caller.session = r.token, r.session
 	}
-	f.ranges[subscribed.watcher.group.Selector], f.callers[caller.token] = subscribed, caller
+	f.ranges[subscribed.watcher.group], f.callers[caller.token] = subscribed, caller
 	f.firstScanRevision = max(f.firstScanRevision, r.approval.FirstScanRevision)
 	f.subscriptions[r.id] = feedSubscription{watcher: subscribed.watcher, grant: r.approval.Grant, token: caller.token}
 }
@@ -174,15 +175,16 @@ func (f *feed) removeSubscription(id int64) {
 	if !isFound {
 		return
 	}
-	owner, selector := f.stream.shard, removed.watcher.group.Selector
+	owner := f.stream.shard
+	g := removed.watcher.group
 	delete(f.subscriptions, id)
 	removed.grant.ReleaseGrant(owner.flushQueue)
-	owner.hub.limiter.releaseWatches(f.stream, getWatchWeight(&selector, removed.token))
-	subscribed, caller := f.ranges[selector], f.callers[removed.token]
+	owner.hub.limiter.releaseWatches(f.stream, getWatchWeight(&g.Selector, removed.token))
+	subscribed, caller := f.ranges[g], f.callers[removed.token]
 	subscribed.subscriptionCount--
-	if f.ranges[selector] = subscribed; subscribed.subscriptionCount == 0 {
-		delete(f.ranges, selector)
-		f.updateSuspension(removed.watcher.group, false)
+	if f.ranges[g] = subscribed; subscribed.subscriptionCount == 0 {
+		delete(f.ranges, g)
+		f.updateSuspension(g, false)
 		removed.watcher.leaveGroup()
 	}
 	caller.subscriptionCount--

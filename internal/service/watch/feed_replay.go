@@ -58,7 +58,7 @@ func (r *feedReplay) VisitGap(key, end []byte) {
 	f.addPrivateGaps(key, end)
 }
 
-func (f *feed) isInGroup(g *group) bool { return g.isForFeeds && f.ranges[g.Selector].watcher != nil }
+func (f *feed) isInGroup(g *group) bool { return f.ranges[g].watcher != nil }
 
 func (r *feedReplay) VisitEvent(event *kv.Event, encoding []byte) bool {
 	f, owner := (*feed)(r), r.stream.shard
