@@ -155,7 +155,15 @@ func FormatCheckMarker(contenderKey []byte) []byte {
 
 // GetQueueRange returns the range of the keys under NAME/.
 func GetQueueRange(name []byte) (key, end []byte) {
-	return slices.Concat(name, []byte{'/'}), slices.Concat(name, []byte{'/' + 1})
+	return buildQueueRange(nil, name)
+}
+
+// buildQueueRange is GetQueueRange. It uses the capacity of the empty buffer if that suffices.
+func buildQueueRange(buffer, name []byte) (key, end []byte) {
+	buffer = append(append(buffer, name...), '/')
+	keyLength := len(buffer)
+	buffer = append(append(buffer, name...), '/'+1)
+	return buffer[:keyLength:keyLength], buffer[keyLength:]
 }
 
 // CanUseQueue reports whether access includes reading and writing the prefix NAME/.
@@ -163,7 +171,9 @@ func CanUseQueue(access auth.Access, name []byte) bool {
 	if access.IsRoot() {
 		return true
 	}
-	key, end := GetQueueRange(name)
+	// The range of a usual name needs no allocation.
+	var buffer [256]byte
+	key, end := buildQueueRange(buffer[:0], name)
 	return access.CanRead(key, end) && access.CanWrite(key, end)
 }
 
