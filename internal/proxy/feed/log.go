@@ -172,24 +172,25 @@ func (w *watchedRange) isUnchangedFrom(query watch.PageQuery) bool {
 func (r *logReader) FindUnchangedRevision(key string, toRevision int64) int64 {
 	c := r.client
 	c.mutex.Lock()
-	watched := c.findRange(watch.Selector{Key: key})
+	selector := watch.Selector{Key: key}
+	watched := c.findRange(selector)
 	if r.generation != c.generation || watched == nil || watched.unchangedRevision == 0 {
 		c.mutex.Unlock()
 		return 0
 	}
-	log := c.log.blocks
 	blocks, isComplete := c.log.listBlocks(watched.firstRevision)
 	c.mutex.Unlock()
 	if toRevision < watched.firstRevision {
 		return watched.unchangedRevision
 	}
-	if !isComplete {
+	if !isComplete || len(blocks) > maxSearchedBlockCount {
 		return 0
 	}
-	query := watch.PageQuery{Selector: watch.Selector{Key: key}, From: kv.Position{Revision: watched.firstRevision}}
-	page := r.buildPage(&query, log, len(log)-len(blocks), toRevision)
-	if page == nil || page.EventCount > 0 || page.Next.Revision <= toRevision {
-		return 0
+	keyHash := hashKey([]byte(key))
+	for index := 0; index < len(blocks) && blocks[index].firstRevision <= toRevision; index++ {
+		if blocks[index].hasGap(&selector) || len(blocks[index].findHashedEvents(keyHash)) > 0 {
+			return 0
+		}
 	}
 	return watched.unchangedRevision
 }

@@ -440,7 +440,7 @@ func (s *stream) addWatcher(r *request) {
 	// npm's etcd3 resumes after this header too, where the current revision would skip or repeat events.
 	revision = w.nextRevision - 1
 	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
-	if w.nextRevision >= owner.position {
+	if w.nextRevision >= owner.position || w.isKeyUnchanged() {
 		w.joinLiveWatchers()
 	} else {
 		w.startCatchUp(owner.now)
@@ -450,6 +450,18 @@ func (s *stream) addWatcher(r *request) {
 		owner.statistics.compactedCount.Add(1)
 		w.cutOffWatcher(r.approval.CompactRevision, CompactedReason)
 	}
+}
+
+// isKeyUnchanged reports whether w has a single key without an event from w.nextRevision until the shard's position.
+// That is usual for a lock's waiter, which then needs no catch-up.
+func (w *watcher) isKeyUnchanged() bool {
+	if w.group.End != "" {
+		return false
+	}
+	owner := w.stream.shard
+	owner.remainingCost--
+	revision := owner.reader.FindUnchangedRevision(w.group.Key, owner.position-1)
+	return revision != 0 && revision <= w.nextRevision
 }
 
 func (s *stream) answerCancel(watchID int64) {
