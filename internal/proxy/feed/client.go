@@ -90,6 +90,7 @@ type Client struct {
 func New(upstream Upstream, options Options) *Client {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.Watch.SetDefaults()
+	options.Watch.ForwardsSubscriptions = true
 	// One downstream proxy must not use all subscriptions that the upstream allows this one.
 	options.Watch.Limits.WatchesPerProxy /= 2
 	metadataPairs := []string{wire.FeedDeltaKey, wire.FeedDeltaVersion, wire.FeedContenderStateKey, "true"}

@@ -37,6 +37,8 @@ type Options struct {
 	Limits    Limits
 	Scheduler Scheduler
 	Logger    *slog.Logger
+	// ForwardsSubscriptions means that the Backend authorizes nothing itself, so the requests of feeds are cheap.
+	ForwardsSubscriptions bool
 }
 
 // SetDefaults replaces the zero fields.

@@ -22,6 +22,9 @@ const (
 	requestOverheadBytes = 256
 	// requestCost is the share of Limits.QuantumCost for preparing one request, and for answering it.
 	requestCost = 4
+	// forwardedRequestCost replaces it for the feeds of a proxy. With more, a saturated proxy serves subscriptions more
+	// slowly than the commands that cause them, and each late one needs a fetch (journal/coordination-throughput.md).
+	forwardedRequestCost = 1
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
 )
@@ -316,6 +319,13 @@ func (s *stream) omitsFirstPrevious(r *request) bool {
 	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision
 }
 
+func (s *stream) getRequestCost() int {
+	if s.feed != nil && s.shard.hub.options.ForwardsSubscriptions {
+		return forwardedRequestCost
+	}
+	return requestCost
+}
+
 // prepareRequests is subject to the quantum's cost, so that a poller reads a burst of requests quickly and then serves its other sockets.
 func (s *stream) prepareRequests() {
 	for ; s.startedCount < len(s.requests); s.startedCount++ {
@@ -323,7 +333,7 @@ func (s *stream) prepareRequests() {
 			s.waitForQuantum()
 			return
 		}
-		s.shard.remainingCost -= requestCost
+		s.shard.remainingCost -= s.getRequestCost()
 		r := s.requests[s.startedCount]
 		if err := r.decodeMessage(); err != nil {
 			s.finishStream(err)
@@ -348,7 +358,7 @@ func (s *stream) answerRequests() {
 			s.waitForQuantum()
 			break
 		}
-		s.shard.remainingCost -= requestCost
+		s.shard.remainingCost -= s.getRequestCost()
 		r := s.requests.popFront()
 		s.startedCount--
 		s.addQueuedBytes(-r.size)
