@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
+	"quorate/internal/kv/outcome"
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -107,14 +111,53 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 	if len(request.Name) == 0 {
 		return errMissingName
 	}
-	ctx, releaseUnused, err := s.conn.reserveSlot(stream.Context(), newCallClass)
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
 	if err != nil {
 		return err
 	}
 	defer releaseUnused()
 	defer s.releaseToken(s.retainToken(rpc.GetCallInfo(ctx)))
-	err = s.followQueue(ctx, layout.Name(request.Name), wire.SelectContenders, &leaderObserver{stream: stream})
+	name := layout.Name(request.Name)
+	observer := &leaderObserver{stream: stream}
+	observer.readContender = func(contender *mvccpb.KeyValue) (*mvccpb.KeyValue, error) {
+		stored, err := s.readContenderVersion(ctx, name, contender)
+		if isUnavailable(err) {
+			// followQueue would resume after a revision whose leader was not sent.
+			cancel(err)
+		}
+		return stored, err
+	}
+	err = s.followQueue(ctx, name, wire.SelectContenders, observer)
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// readContenderVersion returns the version of a watch event's key as a read shows it, with its kv.ContenderState and
+// without its value.
+func (s *Service) readContenderVersion(
+	ctx context.Context, name layout.Name, contender *mvccpb.KeyValue,
+) (*mvccpb.KeyValue, error) {
+	request := name.NewContenderRequest(wire.SelectContenderKeys)
+	request.RangeEnd = slices.Concat(contender.Key, []byte{0})
+	request.Revision = contender.ModRevision
+	request.MinModRevision = contender.ModRevision
+	response, err := s.kv.Range(ctx, request)
+	// As for the watch, only an Unavailable that persists ends the stream.
+	for isFirstError := true; outcome.IsOverload(err) || isFirstError && isUnavailable(err); isFirstError = false {
+		clock.SleepUnlessDone(ctx, retryInterval)
+		response, err = s.kv.Range(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, stored := range response.Kvs {
+		if bytes.Equal(stored.Key, contender.Key) {
+			return stored, nil
+		}
+	}
+	// Before cluster version 4, a read omits a contender that has changed its lease.
+	return contender, nil
 }
 
 // leaderObserver sends a queue's holder to an Observe stream whenever it changes.
@@ -123,6 +166,10 @@ type leaderObserver struct {
 	queue  *queue
 	// lastLeader is the latest version of the key that was sent last.
 	lastLeader *mvccpb.KeyValue
+	// readContender is Service.readContenderVersion.
+	readContender func(contender *mvccpb.KeyValue) (*mvccpb.KeyValue, error)
+	// clientKey is the last oldest contender that a read has shown without a state, or nil.
+	clientKey *mvccpb.KeyValue
 }
 
 func (o *leaderObserver) resetQueue(current *queue) error {
@@ -130,6 +177,7 @@ func (o *leaderObserver) resetQueue(current *queue) error {
 		return rpctypes.ErrGRPCCompacted
 	}
 	o.queue = current
+	o.recordReadState(current.getHolder())
 	return o.sendChangedLeader()
 }
 
@@ -142,7 +190,36 @@ func (o *leaderObserver) isContinuedBy(current *queue) bool {
 
 func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error {
 	o.queue.applyRevision(header, events)
+	if err := o.completeOldestState(); err != nil {
+		return err
+	}
 	return o.sendChangedLeader()
+}
+
+// completeOldestState reads the state of the oldest contender if its event has none. A proxy that has used an upstream
+// of release 0.4 omits it, and a waiting contender then looks like a client's key, which leads once it is the oldest.
+func (o *leaderObserver) completeOldestState() error {
+	oldest := o.queue.getHolder()
+	if oldest == nil || layout.GetState(oldest) != 0 ||
+		o.clientKey != nil && layout.CompareContenders(oldest, o.clientKey) == 0 {
+		return nil
+	}
+	stored, err := o.readContender(oldest)
+	if err != nil {
+		return err
+	}
+	if state := layout.GetState(stored); state != 0 {
+		addExtension(oldest, coordinationpb.ContenderStateField, uint64(state))
+	}
+	o.recordReadState(oldest)
+	return nil
+}
+
+// recordReadState follows a read of oldest, which may be nil.
+func (o *leaderObserver) recordReadState(oldest *mvccpb.KeyValue) {
+	if layout.GetState(oldest) == 0 {
+		o.clientKey = oldest
+	}
 }
 
 func (o *leaderObserver) sendChangedLeader() error {
