@@ -27,6 +27,7 @@ const scriptedToken = 5
 type scriptedCluster struct {
 	rpc.Receiver
 	t       *testing.T
+	service *Service
 	reads   chan rpc.Call
 	watches chan rpc.ServerStream
 	leaves  chan rpc.Call
@@ -58,7 +59,8 @@ func startScriptedCall(t *testing.T) *scriptedCluster {
 		return c
 	})
 	conn := grpcbridge.NewLocalConn(router)
-	Register(router, conn, budget.New(1<<20), nil).RegisterWaitingCalls(router, 0)
+	c.service = Register(router, conn, budget.New(1<<20), nil)
+	c.service.RegisterWaitingCalls(router, 0)
 	go func() {
 		request := &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1}
 		c.result <- getError(v3lockpb.NewLockClient(conn).Lock(t.Context(), request))
@@ -119,5 +121,33 @@ func TestWaiterOutlastsCompactionAndRefusedRead(t *testing.T) {
 		time.Sleep(time.Second)
 		c.answerRead(newScriptedKey(kv.ContenderGranted))
 		testutil.RequireNoError(t, <-c.result)
+	})
+}
+
+// The leadership transfer that follows BeginDrain would delay the Leave.
+func TestDrainWaitsForLeaveOfOldCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startScriptedCall(t)
+		<-c.watches
+		c.service.callMutex.Lock()
+		for call := range c.service.drainDeadlines {
+			c.service.drainDeadlines[call] -= maxDrainedCallAge
+		}
+		c.service.callMutex.Unlock()
+		drained := make(chan struct{})
+		go func() {
+			c.service.BeginDrain()
+			close(drained)
+		}()
+		leave := <-c.leaves
+		time.Sleep(800 * time.Millisecond)
+		if isClosed(drained) {
+			t.Error("BeginDrain returned before the response to Leave")
+		}
+		c.sendMessage(leave.Reply, &lockcallpb.LeaveResponse{})
+		<-drained
+		if err := <-c.result; !isUnavailable(err) {
+			t.Errorf("error is %v, expected Unavailable", err)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/auth"
@@ -107,6 +108,33 @@ func TestMarkedHolderThatStockClientTakesEndsWithItsLease(t *testing.T) {
 	m.requireQueue("a", "a/1:broken")
 	m.setLogTime(15 * time.Second)
 	m.requireQueue("a", "")
+}
+
+// The deadline of the mark must not end a client that cannot see it, and the lease's other keys need force.
+func TestMarkedHolderThatIsSharedOnLeaseWithOtherKeysNeedsForcedBreak(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaseID int64
+		request proto.Message
+	}{"stock mutex": {1, buildTryLock("a/1", 1)}, "moved by a put": {3, buildPut("a/1", 3)}} {
+		t.Run(name, func(t *testing.T) {
+			m := newLockMachine(t)
+			request := buildBreak(m.acquireLock("a", 1))
+			m.acquireLock("a", 2)
+			m.applyRequest(buildPut("z", test.leaseID))
+			m.breakLock(request)
+			m.applyRequest(test.request)
+			m = m.restoreCopy()
+			m.advanceWithRenewals(30 * time.Second)
+			m.requireQueue("a", "a/1:broken a/2:waiting")
+			m.requireFailure(request, coordinationpb.Failure_REASON_LEASE_HAS_OTHER_KEYS)
+			request.Force = true
+			m.breakLock(request)
+			m.advanceWithRenewals(40*time.Second - 1)
+			m.requireQueue("a", "a/1:broken a/2:waiting")
+			m.setLogTime(40 * time.Second)
+			m.requireQueue("a", "a/2:granted")
+		})
+	}
 }
 
 func TestBreakEndsOtherKeysOnlyIfForcedAndPermitted(t *testing.T) {
