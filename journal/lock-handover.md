@@ -19,7 +19,7 @@ All runs are `queued-locks` with 100 waiters for 1 to 2 s, direct, with three re
 
 An instrumented build recorded `CLOCK_MONOTONIC` at each hop, in the generator and in all replicas. These are medians in µs, of three runs without steal.
 They are approximate. The trace took an entry with two revisions for the release, so an entry of two `Acquire` commands could be mistaken for it,
-and it matched only a minority of the handovers, which were faster than the median of 1,050 to 1,250. The runs include the client variants below.
+and it matched only a minority of the handovers, which were faster than the median of 1,050 to 1,250. The runs include the last two variants below.
 
 | Hop | Median |
 |---|---|
@@ -36,19 +36,27 @@ grew in proportion to all others. That suggests wake-ups of idle vCPUs, and not 
 
 ## Options
 
-| Variant | With it, per second | Without it | Finding |
-|---|---|---|---|
-| [An `Acquire` behind another waiter waits up to 1 ms for the next WAL write](experiments/deferred-acquire.patch) | 308, 824, 653 | 737, 705, 762 | Undecided: the host's steal varied more than the possible gain |
-| That, and loops that never share a core | 249, 822, 749 | The same | Undecided too |
-| The watch is canceled after the release, not before it | 817, 892, 805 | 782, 925, 811 | No gain |
-| That, and a static HTTP/2 window, so that grpc-go sends no ping after each event | 937, 775, 782 | The same | No gain |
+Separate runs decided nothing: clusters differ by 10%, and with steal by severalfold. So one build switched four variants independently, every 150 ms
+and in all processes at once, and gave the fifth to half of the clients. The figures are the mean time between releases in µs, without → with the variant,
+in four runs of 10 s without steal. `package` made 697 to 784 handovers a second in them, and `mutex` 379 to 442.
 
-The row without rejoining bounds the gain of the deferral at about 11%, or 1.7 to 2.0 times `mutex`. Five further pairs had so much steal that they show nothing.
-On four shared cores it lowered the share of releases that waited for an earlier write from 44% to 13%, in one pair, without a gain in the rate.
-The patch passes the tests of `raft` and `replica` and 300 simulations. Its effect on `put` and `fleet` was not measured.
+| Variant | Run 1 | Run 2 | Run 3 | Run 4 | Change |
+|---|---|---|---|---|---|
+| [An `Acquire` behind another waiter waits up to 1 ms for the next WAL write](experiments/deferred-acquire.patch) | 1,284 → 1,234 | 1,273 → 1,268 | 1,370 → 1,339 | 1,435 → 1,432 | -1.7% |
+| The loops do not share a core | 1,228 → 1,290 | 1,261 → 1,280 | 1,337 → 1,373 | 1,414 → 1,453 | +3.0% |
+| The loops never park | 1,255 → 1,262 | 1,277 → 1,264 | 1,364 → 1,345 | 1,445 → 1,422 | -0.9% |
+| The watch is canceled after the release, not before it | 1,249 → 1,268 | 1,281 → 1,260 | 1,347 → 1,362 | 1,442 → 1,424 | -0.1% |
+| A static HTTP/2 window, so that grpc-go sends no ping after each event | 1,262 → 1,256 | 1,272 → 1,269 | 1,360 → 1,349 | 1,430 → 1,437 | -0.2% |
 
-Not built: with three voters, a follower could commit once it and the leader have saved an entry. That would save its clients about one round trip between replicas.
-The larger remainder is the difference to `lean`, about 20%, which is probably grpc-go's reader and writer goroutines.
+The deferral cannot affect `mutex`, whose time nevertheless differed by 1 to 3% between the same intervals. So none of these is above the noise.
+It might pay on disks whose sync takes most of a commit, which was not measured. On four shared cores it lowered the share of releases that waited
+for an earlier write from 44% to 13%, in one pair. The patch passes the tests of `raft` and `replica` and 300 simulations.
+
+Not built:
+
+- A transport without grpc-go's reader and writer goroutines. `lean` is about 24% faster than `package`, which would be about twice `mutex`.
+- With three voters, a follower could commit once it and the leader have saved an entry, which saves its clients about one round trip between replicas.
+  But it could then answer a write that the leader's read index does not cover yet, so reads would have to change too.
 
 ## Wrong guesses
 
