@@ -22,6 +22,9 @@ Each row adds to those above it. Three alternating runs through two tiers, on si
 
 The rejected change showed no gain, and made each revocation visit all subscriptions. The two changes for replicas were measured only together, in the direct rows below.
 
+The page of an unchanged key at first continued with a fetch too. A fetched page can end inside a large revision, and the watcher then measured each unchanged
+revision before it: 2,005 requests for 1,000 revisions in the simulator. It now continues only in the log.
+
 All rows together, including the rejected one, on 32 cores with 12 for the replicas, in three alternating runs of 5 s. The hypervisor withheld CPU time in the first two.
 
 | | Grants/s | Replicas, µs per grant | Proxies | Handover p99, ms |

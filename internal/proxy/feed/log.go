@@ -124,19 +124,15 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	c := r.client
 	c.mutex.Lock()
 	watched, log := c.findRange(query.Selector), c.log.blocks
-	if r.generation == c.generation && watched != nil && watched.isUnchangedFrom(query) {
+	skipsUnchanged := r.generation == c.generation && watched != nil && watched.isUnchangedFrom(query)
+	if skipsUnchanged {
 		// The page continues in the log, which saves a downstream proxy a second fetch.
 		query.From = kv.Position{Revision: watched.firstRevision}
-		if query.From.Revision > toRevision {
-			r.page = watch.Page{Events: r.page.Events[:0], Next: query.From, IsTransient: true}
-			c.mutex.Unlock()
-			return &r.page, false
-		}
 	}
 	blocks, isComplete := c.log.listBlocks(query.From.Revision)
 	isInLog := r.generation == c.generation && watched != nil && isComplete && query.From.Revision >= watched.firstRevision
 	// Only a replica knows the positions inside a revision.
-	isInLog = isInLog && query.From.EventIndex == 0 && !query.IsMeasurement
+	isInLog = isInLog && query.From.EventIndex == 0 && !query.IsMeasurement && query.From.Revision <= toRevision
 	// The pages of the log are full ones for every query.
 	bulkQuery := watch.PageQuery{Selector: query.Selector, From: query.From, IsBulk: true}
 	if isInLog {
@@ -150,6 +146,11 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 		if page = r.buildPage(&query, log, len(log)-len(blocks), toRevision); page != nil {
 			return r.cachePage(bulkQuery, page), false
 		}
+	}
+	if skipsUnchanged {
+		// A fetched page may end inside its first revision, which the caller would take for that of its own query.
+		r.page = watch.Page{Events: r.page.Events[:0], Next: query.From, IsTransient: true}
+		return &r.page, false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
