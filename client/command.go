@@ -41,9 +41,9 @@ func (s *Session) sendCommand(ctx context.Context, send commandFunc) error {
 func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
 	for {
 		var epoch uint64
-		err := s.client.connection.sendRequest(ctx, false, func(ctx context.Context, l *link) error {
+		err := s.sendCall(ctx, false, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
 			epoch = s.epoch.Load()
-			return send(ctx, coordinationpb.NewCoordinationClient(l), epoch)
+			return send(ctx, stub, epoch)
 		})
 		if errors.Is(err, ErrOutcomeUnknown) {
 			s.advanceEpoch(epoch + 1)
@@ -53,6 +53,18 @@ func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
 		}
 		s.advanceEpoch(coordinationpb.GetFailure(err).Epoch)
 	}
+}
+
+// sendCall cancels an attempt when the client leaves its link. Other writes finish there, and so do reads that have been
+// restarted, but these calls are small and can be repeated, and a slow link must not keep a lock from its release.
+func (s *Session) sendCall(
+	ctx context.Context, isRepeatable bool, send func(context.Context, coordinationpb.CoordinationClient) error,
+) error {
+	return s.client.connection.sendRequest(ctx, isRepeatable, func(ctx context.Context, l *link) error {
+		ctx, cancel := joinContexts(ctx, l.ctx)
+		defer cancel(nil)
+		return send(ctx, coordinationpb.NewCoordinationClient(l))
+	})
 }
 
 func (s *Session) advanceEpoch(minEpoch uint64) {
@@ -71,7 +83,11 @@ func (s *Session) raiseEpoch(ctx context.Context) error {
 	if s.raisedEpoch >= request.Epoch {
 		return nil
 	}
-	response, err := s.client.coordination.RaiseEpoch(ctx, request)
+	var response *coordinationpb.RaiseEpochResponse
+	err := s.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+		response, err = stub.RaiseEpoch(ctx, request)
+		return err
+	})
 	if err == nil {
 		s.raisedEpoch = response.Epoch
 		s.advanceEpoch(response.Epoch)
@@ -82,7 +98,11 @@ func (s *Session) raiseEpoch(ctx context.Context) error {
 // findContender returns the lease's contender for name, or nil, and the revision of the read.
 func (s *Session) findContender(ctx context.Context, name string) (*coordinationpb.Contender, int64, error) {
 	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Lease: s.leaseID, OmitValues: true}
-	response, err := s.client.coordination.ListContenders(s.cluster.bindContext(ctx), request)
+	var response *coordinationpb.ListContendersResponse
+	err := s.sendCall(s.cluster.bindContext(ctx), true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+		response, err = stub.ListContenders(ctx, request)
+		return err
+	})
 	for _, contender := range response.GetContenders() {
 		if contender.Form == coordinationpb.ContenderForm_CONTENDER_FORM_COORDINATION {
 			return contender, response.Header.GetRevision(), nil

@@ -48,7 +48,7 @@ func isDefinite(err error) bool {
 
 func isRepeatable(request any) bool {
 	switch request := request.(type) {
-	case *etcdserverpb.RangeRequest, *coordinationpb.ListContendersRequest, *coordinationpb.RaiseEpochRequest:
+	case *etcdserverpb.RangeRequest, *coordinationpb.ListContendersRequest:
 		return true
 	case *etcdserverpb.LeaseGrantRequest:
 		// The lease of an unanswered attempt has no keys, and expires.

@@ -55,3 +55,11 @@ The package's versions of the two tests of large reads pass. The originals stay 
 were ported to their promises: a try-lock never succeeds beside a holder, and a repeated `Acquire` adopts no deleted grant.
 
 **A watch from revision -1** skipped the changes during a failover that preceded its first event, because it resumed at "now". It now anchors at its `created` header.
+
+## A release that stayed on a slow link
+
+`TestSlowRackProxy` once reported a key that outlasted its failed call by 2.09 s of available time, where 2 s are allowed. The client was pinned to a proxy on a link of 256 kbit/s, and its later rounds succeeded.
+
+**Cause, by reading; the run kept no trace.** When a client moves to a faster connection, writes finish on the former one, and so do reads that were restarted once. `RaiseEpoch`, `ListContenders` and `Release` were treated likewise, and one stuck `RaiseEpoch` also holds up the lease's other releases.
+
+**Fix.** These calls and the other lock commands are canceled when the client leaves their link, and repeated under a new epoch. `TestLockCommandsFollowClientFromSlowLink` hangs without it. The Python package was not examined for this.

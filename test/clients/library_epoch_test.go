@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +47,13 @@ func (c interruptedCall) failCall() {
 // newInterruptingFixture returns a fixture whose store sends its first call of method to the channel instead of the
 // cluster. Another lock keeps the store's shared lease alive.
 func newInterruptingFixture(t *testing.T, method string) (libraryFixture, <-chan interruptedCall) {
+	return newRoutedInterruptingFixture(t, method, func(relayAddress string) string { return relayAddress })
+}
+
+// newRoutedInterruptingFixture connects the store to the result of buildEndpoint instead of the relay itself.
+func newRoutedInterruptingFixture(
+	t *testing.T, method string, buildEndpoint func(relayAddress string) string,
+) (libraryFixture, <-chan interruptedCall) {
 	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
 	calls := make(chan interruptedCall, 1)
 	var isArmed atomic.Bool
@@ -65,7 +73,7 @@ func newInterruptingFixture(t *testing.T, method string) (libraryFixture, <-chan
 			return io.EOF
 		}
 	})
-	f.store = openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute})
+	f.store = openLibrary(t, client.Config{Endpoints: []string{buildEndpoint(endpoint)}, TTL: 10 * time.Minute})
 	neighbor := f.acquireLock("neighbor")
 	t.Cleanup(func() { testutil.RequireNoError(t, context.Cause(neighbor.Context())) })
 	isArmed.Store(true)
@@ -92,6 +100,37 @@ func requireStaleEpoch(t *testing.T, err error) {
 	if reason := coordinationpb.GetFailure(err).GetReason(); reason != coordinationpb.Failure_REASON_STALE_EPOCH {
 		t.Fatalf("the late command returned %v, expected a stale epoch", err)
 	}
+}
+
+// The former link still answers probes, so the client would wait there for an ordinary write.
+func TestLockCommandsFollowClientFromSlowLink(t *testing.T) {
+	t.Parallel()
+	t.Run("Acquire", func(t *testing.T) { checkCallLeavesSlowLink(t, coordinationpb.Coordination_Acquire_FullMethodName) })
+	t.Run("Release", func(t *testing.T) { checkCallLeavesSlowLink(t, coordinationpb.Coordination_Release_FullMethodName) })
+}
+
+func checkCallLeavesSlowLink(t *testing.T, method string) {
+	t.Parallel()
+	var firstLink cluster.Backend
+	f, calls := newRoutedInterruptingFixture(t, method, func(relayAddress string) string {
+		firstLink.Address = relayAddress
+		otherLinks := slices.Repeat([]*cluster.Backend{{Address: relayAddress}}, 1000)
+		return cluster.StartBalancer(t, append([]*cluster.Backend{&firstLink}, otherLinks...)...)
+	})
+	waitForLock := startCall(func() (*client.Lock, error) {
+		lock, err := f.store.Lock(f.ctx, "job")
+		if err == nil {
+			// The release continues after a timeout.
+			_ = lock.Unlock()
+		}
+		return lock, err
+	})
+	<-calls
+	firstLink.ResponseDelay.Store(int64(150 * time.Millisecond))
+	testutil.RequireResult(waitForLock())(t)
+	testutil.WaitUntil(t, "the lock is released", func() bool {
+		return testutil.RequireResult(f.stock.Get(f.ctx, "job/", clientv3.WithPrefix()))(t).Count == 0
+	})
 }
 
 func TestLockAdoptsContenderOfUnansweredAcquire(t *testing.T) {

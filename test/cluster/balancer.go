@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 // Backend is one server of a load balancer.
 type Backend struct {
+	// Address is HOST:PORT or unix:PATH.
 	Address string
 	// ResponseDelay is the time.Duration for which each read from the server is held.
 	ResponseDelay atomic.Int64
@@ -40,7 +42,12 @@ func StartBalancer(t testing.TB, backends ...*Backend) string {
 func (b *Backend) relayConnection(ctx context.Context, clientSocket net.Conn) {
 	defer clientSocket.Close()
 	b.ConnectionCount.Add(1)
-	serverSocket, err := net.Dial("tcp", b.Address)
+	network := "tcp"
+	address, isUnixSocket := strings.CutPrefix(b.Address, "unix:")
+	if isUnixSocket {
+		network = "unix"
+	}
+	serverSocket, err := net.Dial(network, address)
 	if err != nil {
 		return
 	}
