@@ -69,6 +69,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [lock-calls-in-apply](lock-calls-in-apply.md) | Recording the calls of etcd's Lock service on their keys |
 | | [coordination-transport](coordination-transport.md) | Carrying commands, grants and status details through proxies |
+| | [coordination-throughput](coordination-throughput.md) | Where the CPU of a grant goes with 8,000 locks, in replicas and proxies |
+| | [lock-handover](lock-handover.md) | The hops of one lock's handover, and five variants that gained nothing |
 | | [go-package-on-coordination](go-package-on-coordination.md) | Shared leases, epochs and the renewals' own connection in package `client` |
 | | [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
 | | [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |

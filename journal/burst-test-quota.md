@@ -14,3 +14,9 @@ Rates, durations and the seed are unchanged, and each test now also requires tha
 It did show that the scale matters. With the product built by `-gcflags='all=-N -l'`, a quota of 3.5% served 509 requests/s and was normal 18 s after the burst; 5.0% served 1,224 and took 5 s (one run each).
 
 The failure itself was not reproduced, and no slow machine was at hand. Direct clients can still lose leases under other overloads: the README's known issues have the tests.
+
+## A fast machine served the whole burst
+
+Where a wakeup costs 6 to 10 µs, `TestBurstAtReplicasBehindProxiesLosesNoLease` served 8,925 of 8,993 requests/s without a failure, and so failed its own check for an overload. Release 0.4 did the same there.
+That test's factor may now fall to 0.7, which makes it harder: 39,000 to 46,000 requests failed in three runs, and no session ended.
+The same factor cut the goodput of direct clients from 8,351 to 2,100-3,000, which is beyond the promised three times the capacity. No session ended there either, but that test keeps its factor.

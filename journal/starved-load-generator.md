@@ -37,7 +37,7 @@ After a pause, one small put counted 20 responses in 21 ms, although a large put
 
 **Fix.** The test no longer runs in parallel, which costs about 4 s. Its workload and limit are unchanged. With `maxLargeCost` and `maxLargeBytes` raised 1,024-fold, it fails 3 of 3 runs.
 
-## Release 0.5: one cause in the relay, one in the proxy, and one still open
+## Release 0.5: causes in the relay, in the proxy, and in the clients
 
 The test process ran on one core with busy loops, and its servers on two others. `TestShortSessionsLastBehindGRPCProxy` was withdrawn with the packages' support for grpc-proxy.
 
@@ -55,6 +55,14 @@ It therefore never carries more than its rate since it was last idle. Workloads 
 Unstarved, 45 reads/s succeed, as before. Without the window of separate reads, none does on either relay.
 The new relay is less likely to expose the [idle windows](separate-read-window.md#idle-windows-filled-the-link), which needed a slower link. `SlowTransferRemovesIdleCreditOfSeparateReads` covers those.
 
+**Independent check** (by a model that did not write the relay). The tests are as strict as before, with two differences:
+
+- Unstarved, with 1 or 20 connections at 30 KB/s to 2 MB/s, both relays carry 100 to 102% of the rate in 2 s. Only one connection at 2 MB/s differs: it got 92%, and now gets 100%. So that overload is now the stated one, not up to 9% more.
+- After a stall, the credit also serves bytes that arrived later, which a real link would queue. The rate since the link was last idle still cannot exceed the limit.
+
+With the call window, the byte window and the proxy's window all disabled, the same four tests fail on both relays: both bursts, the large puts (37 and 35 sessions) and the goodput of large reads.
+`LargeReadsOnNarrowLinkStarveNoWriteOfProxy` passes on both, so that says nothing about it. These were single runs, mostly with a loopback MTU of 1,500. The tests of reconnection, with one connection at 50 KB/s, got no such run.
+
 ### Small puts: a paused worker bypasses the window
 
 **Wrong guess.** The explanation above, that a late process only miscounts, is incomplete. A meter that took both ends of a small put from its socket's `TCP_INFO` cannot count too much.
@@ -63,21 +71,27 @@ It still showed 12 large puts, with the process stopped for 400 of every 700 ms.
 **Cause.** The writes of a connection that answers no PING [return their credit](write-order.md) after 100 ms. That admits its next writes, which do the same.
 When it answers, they are all numbered together, outside `maxLargeCost`. With `creditTicks` raised from 10 to 200, the delay beside a pausing worker is 4 large puts instead of 12 to 13.
 
-**Open** (`TestKnownIssueLargePutsOfPausedWorkerDelaySmallPuts`). It is one delay for each pause, and no wrong answer. A fix would count those writes toward their own client's `maxLargeCost`, and hold its others.
-It was not tried: they would look like an overload unless they are exempt, as held writes are.
+**Open, with a fix in [a patch](experiments/resumed-writes.patch).** The patch changes how a proxy orders writes and has had no independent test, so it is not applied.
+With it, when the connection answers, its suspended writes take their credit again. The first 4 MiB start at once, and the others return to the head of their client's queue as new calls.
+They then take a new position and a new confirmation, so the [order of writes](write-order.md) holds as for any call. The delay is 4 large puts instead of 13 to 14 (`TestKnownIssueLargePutsOfPausedWorkerDelaySmallPuts`).
 
-**Test.** The ordinary test records its own process's stalls of 30 ms or more, and ignores the small puts from a stall until the large puts outstanding in it have ended.
-Without a stall its metric and limit are as before. It is skipped if too few samples remain.
+Two designs were rejected without a run. Holding a silent client's other writes in the lane would subject them to its refusals, although a write over TCP is meant to wait.
+If all resumed writes waited for the window, a slow client's many small writes would take positions a few at a time, and delay all others for its round trips each time.
 
-| Condition | Before | After |
+**Cost.** A slow client needs further confirmations for each 4 MiB. Its resumed writes hold credit while they have a position, and those that wait can be refused as any waiting write.
+
+**The fix did not make the test pass on starved cores.** The light workers are in the starved process too, and a small put needs two PING answers from it.
+The test now raises the priority of its process once the servers run. Its workload, metric and limit are those of 0.4.
+An interim version ignored the samples around stalls and skipped itself if few remained. It was removed, because beside 8 busy loops it also skipped with `maxLargeCost` raised 1,024-fold.
+
+| Large puts per small put; the limit is 8 | Without the fix | With it |
 |---|---|---|
-| Unstarved | 4 | 4 |
-| Unstarved, with `maxLargeCost` and `maxLargeBytes` raised 1,024-fold | Fails, with 16 to 17 | Fails 3 of 3, with 20 to 22 |
-| 8 busy loops | 3 to 4 | 4 in 6 of 6. **With the raised limits, both runs are skipped** |
-| 32 busy loops | Fails 4 of 4, with 14 to 17 | Skipped 3 of 3 |
-| Stopped for 400 of every 700 ms | Fails 3 of 3, with 11 to 14 | Passes or is skipped |
+| 8 busy loops; alternating runs | 11, 8, 5, 12 | 7, 9, 7, 8; other runs had 7 to 12 |
+| 32 busy loops | 14 to 17 | 13, 16 |
+| 32 busy loops, with the priority | Not run | 4 in 3 of 3 |
+| The pausing worker, with the priority | 13, 14 beside 8 loops | 4 in 3 of 3 beside 32 |
 
-### The burst of direct clients: open
+### The burst of direct clients: late responses postpone the next renewal
 
 With about 0.1 cores for the test process, 1 to 3 of 80 sessions end, 14 to 17 s into the burst. The generator is then saturated, and 2 to 6 s late, against 30 ms unstarved.
 
@@ -87,7 +101,24 @@ With about 0.1 cores for the test process, 1 to 3 of 80 sessions end, 14 to 17 s
 | The new relay | 2 of 8 |
 | Also dropping the calls that are 100 ms late, so that the generator does not catch up in bursts; undone | 2 of 8 |
 
-So neither the relay's capacity nor those bursts are the cause. Even unstarved, no call succeeds for 2 s early in the burst, which probably leaves the renewals a small margin. The lost sessions' renewals were not traced.
+So neither the relay's capacity nor those bursts are the cause.
 
-The test now runs in its own process, which needs root. Beside four other bursts on two cores, its generator was at most 72 and 249 ms late instead of 239 and 819; all four runs passed.
-Without the call window, all 80 sessions end on either relay.
+**Cause.** Every renewal and every socket operation of the clients and the relay was traced. In each lost session that has a trace of its end (9), the server reported a lease that had really expired:
+
+1. The stream limit reaches a client about 3 s into the burst, behind the responses. By then their backlog fills the link for about 9 s.
+2. etcd's client repeats a renewal every 500 ms until the first response. Those renewals reach the server within about 1 s.
+3. Their responses are up to 7 s old, and *each* postpones the next renewal by a third of the TTL. So the client sends none for about 10 s, and the link is idle in part of that time.
+
+| Largest value of each run, in seconds; the TTL is 10 | Delay of a timer | Age of a response | Time between two renewals of a client | Failed |
+|---|---|---|---|---|
+| Unstarved | 0.02 | 5.2 to 6.1 | 8.5 to 9.5 | 0 of 3 |
+| About 0.1 cores | 0.8 to 2.0 | 5.9 to 7.7 | 9.4 to 11.1 | 5 of 8 |
+| The same busy loops, with the priority; four runs share the core | 0.04 to 0.7 | 5.5 to 6.2 | 9.0 to 9.7 | 0 of 8 |
+
+So the backlog uses most of the TTL, and a starved client's own delays use the remainder. The server cannot recall responses that are in the relay.
+
+**Change.** With root, the test runs in its own process and raises its priority; otherwise it runs as in 0.4. Its workload and limits are unchanged. Without the windows, all 80 sessions end.
+Its own process alone was not enough: it only cut the generator's lag beside four other bursts from 239 and 819 ms to 72 and 249.
+
+**Open.** The margin of 0.3 to 1.5 s is the product's, and belongs to the known issue of [TCP relays](link-congestion.md). The test can therefore still fail without starvation, although none of these runs did.
+Two changes might widen it, and were not tried: refusing the calls that arrive while a probe is overdue, and renewing a lease again once its late response is known to have arrived. Both add to the inference about links.

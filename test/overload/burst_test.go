@@ -45,6 +45,7 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 4)
 	h.startBothTiers()
+	h.quotaScale = measureQuotaScale(t, minReplicaQuotaScale)
 	h.requireCPUOverloadIsSurvived(h.limitReplicas)
 }
 
@@ -74,10 +75,12 @@ func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
 }
 
-// It runs in its own process, so that its clients' renewals share no run queue with the other tests' load generators.
+// The leases have a margin of about 1 s, which a scheduling delay of the clients would use up.
+// So with root, the test runs in its own process and at a high priority.
 func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
 	t.Parallel()
-	if cluster.RerunInNetworkNamespace(t) {
+	isRoot := os.Geteuid() == 0
+	if isRoot && cluster.RerunInNetworkNamespace(t) {
 		return
 	}
 	// The link carries about 430 requests a second.
@@ -85,6 +88,9 @@ func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
 	h := startHarness(t, 4)
 	link := startNarrowLink(t, h.StartProxy())
 	h.connectHostsTo(link.address)
+	if isRoot {
+		raiseClientPriority(t)
+	}
 	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
 }
 

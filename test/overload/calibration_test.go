@@ -15,6 +15,8 @@ const (
 	// referenceWakeupCost is the result of measureWakeupCost on a machine where the unscaled quotas serve normalRate.
 	referenceWakeupCost = 44 * time.Microsecond
 	maxQuotaScale       = 2
+	// minReplicaQuotaScale applies on a fast machine, where replicas behind proxies with the unscaled quota would serve the whole burst.
+	minReplicaQuotaScale = 0.7
 )
 
 // measureWakeupCost returns the CPU time of a short sleep and a message through a pipe, which dominate that of a
@@ -39,9 +41,10 @@ func measureWakeupCost(t *testing.T) time.Duration {
 
 // measureQuotaScale returns the factor by which a quota must grow on this machine for the same capacity. A fixed quota on a
 // slow machine does not serve even normalRate, and the burst would be a larger multiple of its capacity than is promised.
-func measureQuotaScale(t *testing.T) float64 {
+// The result is at least minScale.
+func measureQuotaScale(t *testing.T, minScale float64) float64 {
 	cost := measureWakeupCost(t)
-	scale := min(max(float64(cost)/float64(referenceWakeupCost), 1), maxQuotaScale)
+	scale := min(max(float64(cost)/float64(referenceWakeupCost), minScale), maxQuotaScale)
 	t.Logf("a wakeup costs %v, so quotas are multiplied by %.2f", cost, scale)
 	return scale
 }

@@ -101,7 +101,7 @@ func TestKnownIssueRackProxyUnderSmallQuotaLosesGoodput(t *testing.T) {
 	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)
 	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.025, 3
-	quotaScale := measureQuotaScale(t)
+	quotaScale := measureQuotaScale(t, 1)
 	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
 	rackProxy := c.StartProxy()
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, rackProxy.ClientAddress)

@@ -27,7 +27,7 @@ type harness struct {
 func formatUserName(hostIndex int) string { return fmt.Sprint("host", hostIndex) }
 
 func startHarness(t *testing.T, hostCount int) *harness {
-	h := &harness{t: t, quotaScale: measureQuotaScale(t), Cluster: cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})}
+	h := &harness{t: t, quotaScale: measureQuotaScale(t, 1), Cluster: cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})}
 	root, ctx := h.NewClient(), t.Context()
 	const role = "worker"
 	testutil.RequireResult(root.RoleAdd(ctx, role))(t)

@@ -45,12 +45,9 @@ func (h *harness) startHeavyWorker(concurrency int, operation clientv3.Op, dialO
 	return &successCount
 }
 
-// countInterval holds the heavy worker's success count at the start and at the end of an event.
-type countInterval struct{ start, end int64 }
-
 // runLightWorkers sends small puts from other connections of the same host, all of which must succeed, while heavyCount grows
-// by at least minHeavyCount. It returns the interval of each put.
-func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64) []countInterval {
+// by at least minHeavyCount. It returns how much heavyCount grew during each put.
+func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64) []int64 {
 	const workerCount, minPutCount = 4, 5
 	ctx, cancel := context.WithTimeout(h.t.Context(), 2*cluster.Timeout)
 	defer cancel()
@@ -58,22 +55,22 @@ func (h *harness) runLightWorkers(heavyCount *atomic.Int64, minHeavyCount int64)
 	for index := range clients {
 		clients[index] = h.newWorkerClient()
 	}
-	intervals, endCount := make([][]countInterval, workerCount), heavyCount.Load()+minHeavyCount
+	growths, endCount := make([][]int64, workerCount), heavyCount.Load()+minHeavyCount
 	var workers errgroup.Group
 	for index, client := range clients {
 		workers.Go(func() error {
-			for len(intervals[index]) < minPutCount || heavyCount.Load() < endCount {
+			for len(growths[index]) < minPutCount || heavyCount.Load() < endCount {
 				initialCount := heavyCount.Load()
 				if _, err := client.Put(ctx, fmt.Sprint(driver.KeyPrefix, "light/", index), "value"); err != nil {
-					return fmt.Errorf("put %d of light worker %d: %w", len(intervals[index]), index, err)
+					return fmt.Errorf("put %d of light worker %d: %w", len(growths[index]), index, err)
 				}
-				intervals[index] = append(intervals[index], countInterval{initialCount, heavyCount.Load()})
+				growths[index] = append(growths[index], heavyCount.Load()-initialCount)
 			}
 			return nil
 		})
 	}
 	testutil.RequireNoError(h.t, workers.Wait())
-	return slices.Concat(intervals...)
+	return slices.Concat(growths...)
 }
 
 func TestExpensiveTransactionsGetNoOtherWorkerRefused(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,11 +15,7 @@ import (
 	"quorate/internal/testutil"
 )
 
-const (
-	largePutConcurrency = 32
-	// minStallDuration is the time after which a proxy suspends the writes of a connection that has not answered a PING.
-	minStallDuration = 30 * time.Millisecond
-)
+const largePutConcurrency = 32
 
 // startLargePuts returns the number of successful ones.
 func (h *harness) startLargePuts(dialOptions ...grpc.DialOption) *atomic.Int64 {
@@ -30,72 +24,28 @@ func (h *harness) startLargePuts(dialOptions ...grpc.DialOption) *atomic.Int64 {
 	return h.startHeavyWorker(largePutConcurrency, clientv3.OpPut(driver.KeyPrefix+"heavy", string(value)), dialOptions...)
 }
 
-// recordStalls records the scheduling delays of this process, independently of the servers.
-// Each interval includes the large puts that were outstanding during the delay.
-func recordStalls(largePutCount *atomic.Int64) (stopRecording func() []countInterval) {
-	var stalls []countInterval
-	var isStopped atomic.Bool
-	var recorder sync.WaitGroup
-	previousTime := time.Now()
-	// The puts that are outstanding now may have met an unrecorded delay.
-	previousCount := largePutCount.Load()
-	stalls = append(stalls, countInterval{0, previousCount + largePutConcurrency})
-	recorder.Go(func() {
-		for isLast := false; !isLast; {
-			isLast = isStopped.Load()
-			time.Sleep(time.Millisecond)
-			startCount := previousCount
-			previousCount = largePutCount.Load()
-			now := time.Now()
-			if now.Sub(previousTime) >= minStallDuration {
-				stalls = append(stalls, countInterval{startCount, largePutCount.Load() + largePutConcurrency})
-			}
-			previousTime = now
-		}
-	})
-	return func() []countInterval {
-		isStopped.Store(true)
-		recorder.Wait()
-		return stalls
-	}
-}
-
 // requireShortDelays counts the delay of a small put in large puts, so that the machine's speed does not matter.
-func requireShortDelays(t *testing.T, smallPuts []countInterval) {
-	// Without a stall, the sum of the delays is about six times minDelaySum.
-	const maxDelay, minDelaySum = largePutConcurrency / 4, 4 * largePutConcurrency
+func (h *harness) requireShortDelays(largePutCount *atomic.Int64) {
+	const maxDelay = largePutConcurrency / 4
 	// A closed loop sends few puts while they are slow. Weighting each delay by itself gives that of a put at a random time.
 	var sum, squareSum int64
-	for _, put := range smallPuts {
-		delay := put.end - put.start
+	for _, delay := range h.runLightWorkers(largePutCount, 6*largePutConcurrency) {
 		sum += delay
 		squareSum += delay * delay
 	}
-	if sum < minDelaySum {
-		t.Skipf("this process is starved: the usable small puts span %d large puts, expected at least %d", sum, minDelaySum)
-	}
-	mean := squareSum / sum
-	t.Logf("%d small puts waited for %d large puts on average", len(smallPuts), mean)
+	mean := squareSum / max(sum, 1)
+	h.t.Logf("a small put waited for %d large puts on average", mean)
 	if mean > maxDelay {
-		t.Errorf("the mean delay is %d of %d outstanding large puts, expected at most %d", mean, largePutConcurrency, maxDelay)
+		h.t.Errorf("the mean delay is %d of %d outstanding large puts, expected at most %d", mean, largePutConcurrency, maxDelay)
 	}
 }
 
-// A stall of this process pauses the heavy worker, which is the next test's case, so the puts around a stall do not count.
-// The test does not run in parallel, because other load generators would cause stalls.
+// The count includes this process's own scheduling delay, so the test does not run in parallel with other load generators.
 func TestSmallPutsOvertakeLargePutsOfAnotherWorker(t *testing.T) {
 	h := startHarness(t, 1)
 	h.startBothTiers()
-	largePutCount := h.startLargePuts()
-	stopRecording := recordStalls(largePutCount)
-	defer stopRecording()
-	smallPuts := h.runLightWorkers(largePutCount, 7*largePutConcurrency)
-	stalls := stopRecording()
-	requireShortDelays(t, slices.DeleteFunc(smallPuts, func(put countInterval) bool {
-		return slices.ContainsFunc(stalls, func(stall countInterval) bool {
-			return put.start <= stall.end && stall.start <= put.end
-		})
-	}))
+	raiseClientPriority(t)
+	h.requireShortDelays(h.startLargePuts())
 }
 
 // pausingSocket reads nothing for the first 400 ms of every 600 ms, so its client does not answer PINGs then.
@@ -112,16 +62,17 @@ func (s pausingSocket) Read(buffer []byte) (int, error) {
 	return s.Conn.Read(buffer)
 }
 
-// The writes of a silent connection return their credit, and all start at once when it answers (journal/starved-load-generator.md).
+// The writes of a silent connection return their credit, and must not all start at once when it answers.
 func TestKnownIssueLargePutsOfPausedWorkerDelaySmallPuts(t *testing.T) {
 	testutil.ExpectFailure(t)
 	h := startHarness(t, 1)
 	h.startBothTiers()
+	raiseClientPriority(t)
 	var isEnabled atomic.Bool
 	largePutCount := h.startLargePuts(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return pausingSocket{socket, &isEnabled}, err
 	}))
 	isEnabled.Store(true)
-	requireShortDelays(t, h.runLightWorkers(largePutCount, 6*largePutConcurrency))
+	h.requireShortDelays(largePutCount)
 }
