@@ -43,3 +43,17 @@ All rows together, including the rejected one, on 32 cores with 12 for the repli
   On 12 cores they take 103-107 µs, at 0.05-0.09 entries. Apply is half of the four-core profile, mostly in cache misses. `PrefetchState` does not load the queue of a name.
 - The guess that the collector causes the direct p99 was not confirmed: with `GOGC=1500` it was 89, 23 and 15 ms.
 - `BenchmarkWriteMix/swaps` is still 1-4% slower than in release 0.4. Its profile shows no function of the locks. The likely cause is the contender's state in each record.
+
+## The fleet's try-locks beside 0.4
+
+Both releases ran under the generator of 0.5 on 32 cores, alternating, with five replicas. No run had a violation. The host withheld 0.8 to 0.95 cores in the last runs of 0.5, and at most 0.2 in the others.
+
+| `fleet` | | 0.4 | 0.5 |
+|---|---|---|---|
+| Scale 1, 30 s | µs per request | 40.4, 40.4, 40.5 | 40.9, 40.1, 40.2 |
+| | Lock p99, ms | 8.4, 9.6, 16.0 | 12.0, 8.3, 16.3 |
+| | Read p99, ms | 9.2, 10.6, 14.0 | 12.3, 7.9, 17.3 |
+| `--client batch --rate 10 --read-factor 0.1 --data-scale 0.1`, 15 s | µs per request | 17.1, 16.7, 17.2 | 16.7, 16.9, 17.6 |
+| | Lock p99, ms | 29, 23, 29 | 25, 24, 47 |
+
+The difference is within the noise. The Python benchmark, in the runs of `docs/performance.md`, made 66, 72 and 92 handovers a second with 0.4, and 412, 155 and 388 with 0.5.

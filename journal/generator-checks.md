@@ -46,3 +46,14 @@ At `--rate 20`, B saturates at 690,000 to 840,000 requests a second in all four 
 
 A shard still spends 0.8 µs per worker on each global put, and responses on the same connection wait for that: 3 ms with 16 shards, 24 ms with two.
 Connections of their own for the watches would remove it, but the server would then see another load.
+
+## On 32 cores
+
+`fleet --client batch --data-scale 0.1 --duration 10s`, each release with its own generator, alternating. The host withheld CPU in most runs. The p99s are in ms.
+
+| | Read, 0.4 | Read, 0.5 | Send lag, 0.4 | Send lag, 0.5 |
+|---|---|---|---|---|
+| Rate 1 | 27, 13, 4.4 | 6.4, 11, 5.0 | 2.9, 2.7, 0.4 | 1.0, 2.5, 0.6 |
+| Rate 5 | 28, 221, 27 | 29, 38, 29 | 14, 200, 12 | 15, 23, 12 |
+
+These runs show no gain beyond their noise, and at rate 5 the generator still sets the p99. Reading the deliveries, which stayed on the sending threads, is the next thing to move.

@@ -2,11 +2,14 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/listener"
@@ -28,7 +31,9 @@ func (p *Proxy) waitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if lastErr == nil || ctx.Err() == nil {
+		// A call can notice the deadline before ctx does, and that error would hide the reason.
+		isTimeout := errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded
+		if lastErr == nil || (ctx.Err() == nil && !isTimeout) {
 			lastErr = err
 		}
 		if !clock.SleepUnlessDone(ctx, retryDelay) {
