@@ -1,4 +1,4 @@
-// Quorate's locks and elections. Replicas and proxies serve this beside etcd's v3 API, from cluster version 5.
+// Quorate's locks, elections, semaphores, work queues, barriers and counters. Replicas and proxies serve this beside etcd's v3 API, from cluster version 5.
 //
 // A contender for the lock NAME is the key NAME/<lease ID in hex>, attached to that lease. The contenders of a name
 // are granted in the order of their create revisions, and that revision is the fencing token. A grant is a put of the
@@ -97,6 +97,10 @@ const (
 	ContenderForm_CONTENDER_FORM_CLIENT_KEY ContenderForm = 3
 	// A put of the key NAME with a lease.
 	ContenderForm_CONTENDER_FORM_TRY_LOCK ContenderForm = 4
+	// Claim. Once it is granted, its value is an encoded Job.
+	ContenderForm_CONTENDER_FORM_WORKER ContenderForm = 5
+	// AcquireAny. Once it is granted, its value is the name of the lock. The revision of that grant is the lock's token.
+	ContenderForm_CONTENDER_FORM_ANY_WAITER ContenderForm = 6
 )
 
 // Enum value maps for ContenderForm.
@@ -107,6 +111,8 @@ var (
 		2: "CONTENDER_FORM_SERVICE_CALL",
 		3: "CONTENDER_FORM_CLIENT_KEY",
 		4: "CONTENDER_FORM_TRY_LOCK",
+		5: "CONTENDER_FORM_WORKER",
+		6: "CONTENDER_FORM_ANY_WAITER",
 	}
 	ContenderForm_value = map[string]int32{
 		"CONTENDER_FORM_UNSPECIFIED":  0,
@@ -114,6 +120,8 @@ var (
 		"CONTENDER_FORM_SERVICE_CALL": 2,
 		"CONTENDER_FORM_CLIENT_KEY":   3,
 		"CONTENDER_FORM_TRY_LOCK":     4,
+		"CONTENDER_FORM_WORKER":       5,
+		"CONTENDER_FORM_ANY_WAITER":   6,
 	}
 )
 
@@ -170,6 +178,19 @@ const (
 	Failure_REASON_RESTORE_DELAY Failure_Reason = 10
 	// FailedPrecondition: the client has seen a revision that this cluster lacks, so the cluster's data was rolled back.
 	Failure_REASON_HISTORY_ROLLED_BACK Failure_Reason = 11
+	// FailedPrecondition: the name is in use with another capacity or participant count, or as another kind of
+	// primitive, or the lease's contender has another weight.
+	Failure_REASON_DEFINITION_MISMATCH Failure_Reason = 12
+	// FailedPrecondition: repeat AcquireAny with names.
+	Failure_REASON_UNKNOWN_NAME_SET Failure_Reason = 13
+	// FailedPrecondition: the name has reached a stated limit, such as that of its name sets.
+	Failure_REASON_LIMIT_REACHED Failure_Reason = 14
+	// FailedPrecondition: a fence of Complete does not hold.
+	Failure_REASON_FENCE_FAILED Failure_Reason = 15
+	// FailedPrecondition: an earlier generation of the barrier is not open yet.
+	Failure_REASON_GENERATION_AHEAD Failure_Reason = 16
+	// FailedPrecondition: the counter's value is not a decimal 64-bit integer, or the sum would not be one.
+	Failure_REASON_INVALID_COUNTER Failure_Reason = 17
 )
 
 // Enum value maps for Failure_Reason.
@@ -187,6 +208,12 @@ var (
 		9:  "REASON_HOLDER_HAS_NO_LEASE",
 		10: "REASON_RESTORE_DELAY",
 		11: "REASON_HISTORY_ROLLED_BACK",
+		12: "REASON_DEFINITION_MISMATCH",
+		13: "REASON_UNKNOWN_NAME_SET",
+		14: "REASON_LIMIT_REACHED",
+		15: "REASON_FENCE_FAILED",
+		16: "REASON_GENERATION_AHEAD",
+		17: "REASON_INVALID_COUNTER",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":           0,
@@ -201,6 +228,12 @@ var (
 		"REASON_HOLDER_HAS_NO_LEASE":   9,
 		"REASON_RESTORE_DELAY":         10,
 		"REASON_HISTORY_ROLLED_BACK":   11,
+		"REASON_DEFINITION_MISMATCH":   12,
+		"REASON_UNKNOWN_NAME_SET":      13,
+		"REASON_LIMIT_REACHED":         14,
+		"REASON_FENCE_FAILED":          15,
+		"REASON_GENERATION_AHEAD":      16,
+		"REASON_INVALID_COUNTER":       17,
 	}
 )
 
@@ -228,7 +261,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // ResponseHeader has the encoding of etcd's header.
@@ -310,10 +343,14 @@ type Contender struct {
 	// The key's create revision.
 	Token int64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The revision of the key's last change.
-	ModRevision   int64          `protobuf:"varint,5,opt,name=mod_revision,json=modRevision,proto3" json:"mod_revision,omitempty"`
-	Value         []byte         `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
-	State         ContenderState `protobuf:"varint,7,opt,name=state,proto3,enum=quorate.v1.ContenderState" json:"state,omitempty"`
-	Form          ContenderForm  `protobuf:"varint,8,opt,name=form,proto3,enum=quorate.v1.ContenderForm" json:"form,omitempty"`
+	ModRevision int64          `protobuf:"varint,5,opt,name=mod_revision,json=modRevision,proto3" json:"mod_revision,omitempty"`
+	Value       []byte         `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	State       ContenderState `protobuf:"varint,7,opt,name=state,proto3,enum=quorate.v1.ContenderState" json:"state,omitempty"`
+	Form        ContenderForm  `protobuf:"varint,8,opt,name=form,proto3,enum=quorate.v1.ContenderForm" json:"form,omitempty"`
+	// It is absent for an exclusive contender.
+	Share *Share `protobuf:"bytes,9,opt,name=share,proto3" json:"share,omitempty"`
+	// The number of contenders in its group, or 0 without one.
+	GroupSize     int32 `protobuf:"varint,10,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +441,76 @@ func (x *Contender) GetForm() ContenderForm {
 	return ContenderForm_CONTENDER_FORM_UNSPECIFIED
 }
 
+func (x *Contender) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *Contender) GetGroupSize() int32 {
+	if x != nil {
+		return x.GroupSize
+	}
+	return 0
+}
+
+// Share is the part of a name that a contender takes. Without one, a contender is exclusive and takes all of it.
+// A contender is granted when it and all earlier ones fit. All shares of one name must state the same capacity.
+type Share struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The capacity of a semaphore, or 0 for a shared lock, which has no limit.
+	Capacity int64 `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// At most the capacity. 0 means 1.
+	Weight        int64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Share) GetCapacity() int64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *Share) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 type AcquireRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -414,14 +521,15 @@ type AcquireRequest struct {
 	// If the lock cannot be granted at once, create no contender.
 	OnlyIfFree bool `protobuf:"varint,5,opt,name=only_if_free,json=onlyIfFree,proto3" json:"only_if_free,omitempty"`
 	// The caller checks loss_revision in each renewal. Break then marks this contender instead of making its lease unrenewable.
-	ChecksLossRevision bool `protobuf:"varint,6,opt,name=checks_loss_revision,json=checksLossRevision,proto3" json:"checks_loss_revision,omitempty"`
+	ChecksLossRevision bool   `protobuf:"varint,6,opt,name=checks_loss_revision,json=checksLossRevision,proto3" json:"checks_loss_revision,omitempty"`
+	Share              *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[2]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +541,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[2]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +554,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{2}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcquireRequest) GetName() []byte {
@@ -491,6 +599,13 @@ func (x *AcquireRequest) GetChecksLossRevision() bool {
 	return false
 }
 
+func (x *AcquireRequest) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
 type AcquireResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -502,7 +617,7 @@ type AcquireResponse struct {
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[3]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +629,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[3]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +642,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{3}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcquireResponse) GetHeader() *ResponseHeader {
@@ -544,6 +659,355 @@ func (x *AcquireResponse) GetContender() *Contender {
 	return nil
 }
 
+// Resource is one name of AcquireAll.
+type Resource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share         *Share                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resource) Reset() {
+	*x = Resource{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resource) ProtoMessage() {}
+
+func (x *Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resource.ProtoReflect.Descriptor instead.
+func (*Resource) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Resource) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Resource) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// The fields other than resources are those of AcquireRequest.
+type AcquireAllRequest struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Resources          []*Resource            `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
+	Lease              int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch              uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Value              []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	OnlyIfFree         bool                   `protobuf:"varint,5,opt,name=only_if_free,json=onlyIfFree,proto3" json:"only_if_free,omitempty"`
+	ChecksLossRevision bool                   `protobuf:"varint,6,opt,name=checks_loss_revision,json=checksLossRevision,proto3" json:"checks_loss_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AcquireAllRequest) Reset() {
+	*x = AcquireAllRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireAllRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireAllRequest) ProtoMessage() {}
+
+func (x *AcquireAllRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireAllRequest.ProtoReflect.Descriptor instead.
+func (*AcquireAllRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AcquireAllRequest) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *AcquireAllRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *AcquireAllRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AcquireAllRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AcquireAllRequest) GetOnlyIfFree() bool {
+	if x != nil {
+		return x.OnlyIfFree
+	}
+	return false
+}
+
+func (x *AcquireAllRequest) GetChecksLossRevision() bool {
+	if x != nil {
+		return x.ChecksLossRevision
+	}
+	return false
+}
+
+type AcquireAllResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// They are in the order of the resources, and have one token. There are none if only_if_free was set and a name is not free.
+	Contenders    []*Contender `protobuf:"bytes,2,rep,name=contenders,proto3" json:"contenders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireAllResponse) Reset() {
+	*x = AcquireAllResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireAllResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireAllResponse) ProtoMessage() {}
+
+func (x *AcquireAllResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireAllResponse.ProtoReflect.Descriptor instead.
+func (*AcquireAllResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcquireAllResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *AcquireAllResponse) GetContenders() []*Contender {
+	if x != nil {
+		return x.Contenders
+	}
+	return nil
+}
+
+// Set names or set_id. The other fields are those of AcquireRequest.
+type AcquireAnyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their order and repetitions do not matter.
+	Names              [][]byte `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Lease              int64    `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch              uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Value              []byte   `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	OnlyIfFree         bool     `protobuf:"varint,5,opt,name=only_if_free,json=onlyIfFree,proto3" json:"only_if_free,omitempty"`
+	ChecksLossRevision bool     `protobuf:"varint,6,opt,name=checks_loss_revision,json=checksLossRevision,proto3" json:"checks_loss_revision,omitempty"`
+	// The SHA-256 of the sorted, distinct names, each preceded by its length as 4 big-endian bytes. The cluster knows a
+	// set while it has a waiter or a holder, and otherwise fails with REASON_UNKNOWN_NAME_SET.
+	SetId         []byte `protobuf:"bytes,7,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireAnyRequest) Reset() {
+	*x = AcquireAnyRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireAnyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireAnyRequest) ProtoMessage() {}
+
+func (x *AcquireAnyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireAnyRequest.ProtoReflect.Descriptor instead.
+func (*AcquireAnyRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcquireAnyRequest) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *AcquireAnyRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *AcquireAnyRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AcquireAnyRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AcquireAnyRequest) GetOnlyIfFree() bool {
+	if x != nil {
+		return x.OnlyIfFree
+	}
+	return false
+}
+
+func (x *AcquireAnyRequest) GetChecksLossRevision() bool {
+	if x != nil {
+		return x.ChecksLossRevision
+	}
+	return false
+}
+
+func (x *AcquireAnyRequest) GetSetId() []byte {
+	if x != nil {
+		return x.SetId
+	}
+	return nil
+}
+
+type AcquireAnyResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// Its name is <lowest name>/any-<the first 16 bytes of set_id in hex>. It is absent if only_if_free was set and no name is free.
+	Contender *Contender `protobuf:"bytes,2,opt,name=contender,proto3" json:"contender,omitempty"`
+	// The contender of the granted name, if one was free.
+	Holder        *Contender `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireAnyResponse) Reset() {
+	*x = AcquireAnyResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireAnyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireAnyResponse) ProtoMessage() {}
+
+func (x *AcquireAnyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireAnyResponse.ProtoReflect.Descriptor instead.
+func (*AcquireAnyResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AcquireAnyResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *AcquireAnyResponse) GetContender() *Contender {
+	if x != nil {
+		return x.Contender
+	}
+	return nil
+}
+
+func (x *AcquireAnyResponse) GetHolder() *Contender {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
 type WaitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -554,7 +1018,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[4]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +1030,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[4]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +1043,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{4}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitRequest) GetKey() []byte {
@@ -597,15 +1061,19 @@ func (x *WaitRequest) GetToken() int64 {
 }
 
 type WaitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The claimed item, for a contender of Claim.
+	Job *Job `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	// The contender of the granted name, for a contender of AcquireAny.
+	Holder        *Contender `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[5]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +1085,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[5]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +1098,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{5}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitResponse) GetHeader() *ResponseHeader {
@@ -640,20 +1108,36 @@ func (x *WaitResponse) GetHeader() *ResponseHeader {
 	return nil
 }
 
+func (x *WaitResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *WaitResponse) GetHolder() *Contender {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// A contender that now has another lease is not released. One without a lease is.
-	Lease         int64  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Token         int64  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Lease int64  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Token int64  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// The worker has not started its item, so this claim does not count as an attempt.
+	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[6]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +1149,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[6]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +1162,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{6}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseRequest) GetKey() []byte {
@@ -709,6 +1193,13 @@ func (x *ReleaseRequest) GetToken() int64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
+	}
+	return false
+}
+
 type ReleaseResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -720,7 +1211,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[7]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +1223,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[7]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1236,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{7}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseResponse) GetHeader() *ResponseHeader {
@@ -775,7 +1266,7 @@ type ProclaimRequest struct {
 
 func (x *ProclaimRequest) Reset() {
 	*x = ProclaimRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[8]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +1278,7 @@ func (x *ProclaimRequest) String() string {
 func (*ProclaimRequest) ProtoMessage() {}
 
 func (x *ProclaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[8]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1291,7 @@ func (x *ProclaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProclaimRequest.ProtoReflect.Descriptor instead.
 func (*ProclaimRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{8}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProclaimRequest) GetKey() []byte {
@@ -847,7 +1338,7 @@ type ProclaimResponse struct {
 
 func (x *ProclaimResponse) Reset() {
 	*x = ProclaimResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[9]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1350,7 @@ func (x *ProclaimResponse) String() string {
 func (*ProclaimResponse) ProtoMessage() {}
 
 func (x *ProclaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[9]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1363,7 @@ func (x *ProclaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProclaimResponse.ProtoReflect.Descriptor instead.
 func (*ProclaimResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{9}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProclaimResponse) GetHeader() *ResponseHeader {
@@ -896,7 +1387,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[10]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1399,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[10]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1412,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{10}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransferRequest) GetKey() []byte {
@@ -968,7 +1459,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[11]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1471,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[11]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1484,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{11}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferResponse) GetHeader() *ResponseHeader {
@@ -1020,7 +1511,7 @@ type BreakRequest struct {
 
 func (x *BreakRequest) Reset() {
 	*x = BreakRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[12]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1523,7 @@ func (x *BreakRequest) String() string {
 func (*BreakRequest) ProtoMessage() {}
 
 func (x *BreakRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[12]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1536,7 @@ func (x *BreakRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakRequest.ProtoReflect.Descriptor instead.
 func (*BreakRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{12}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BreakRequest) GetName() []byte {
@@ -1089,7 +1580,7 @@ type BreakResponse struct {
 
 func (x *BreakResponse) Reset() {
 	*x = BreakResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[13]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1592,7 @@ func (x *BreakResponse) String() string {
 func (*BreakResponse) ProtoMessage() {}
 
 func (x *BreakResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[13]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1605,7 @@ func (x *BreakResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakResponse.ProtoReflect.Descriptor instead.
 func (*BreakResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{13}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BreakResponse) GetHeader() *ResponseHeader {
@@ -1147,7 +1638,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[14]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1650,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[14]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1663,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{14}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewRequest) GetLease() int64 {
@@ -1199,7 +1690,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[15]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1702,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[15]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1715,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{15}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewResponse) GetHeader() *ResponseHeader {
@@ -1266,7 +1757,7 @@ type RaiseEpochRequest struct {
 
 func (x *RaiseEpochRequest) Reset() {
 	*x = RaiseEpochRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[16]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1769,7 @@ func (x *RaiseEpochRequest) String() string {
 func (*RaiseEpochRequest) ProtoMessage() {}
 
 func (x *RaiseEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[16]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1782,7 @@ func (x *RaiseEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{16}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaiseEpochRequest) GetLease() int64 {
@@ -1319,7 +1810,7 @@ type RaiseEpochResponse struct {
 
 func (x *RaiseEpochResponse) Reset() {
 	*x = RaiseEpochResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[17]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1822,7 @@ func (x *RaiseEpochResponse) String() string {
 func (*RaiseEpochResponse) ProtoMessage() {}
 
 func (x *RaiseEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[17]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1835,7 @@ func (x *RaiseEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochResponse.ProtoReflect.Descriptor instead.
 func (*RaiseEpochResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{17}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseEpochResponse) GetHeader() *ResponseHeader {
@@ -1379,7 +1870,7 @@ type ListContendersRequest struct {
 
 func (x *ListContendersRequest) Reset() {
 	*x = ListContendersRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[18]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1882,7 @@ func (x *ListContendersRequest) String() string {
 func (*ListContendersRequest) ProtoMessage() {}
 
 func (x *ListContendersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[18]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1895,7 @@ func (x *ListContendersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendersRequest.ProtoReflect.Descriptor instead.
 func (*ListContendersRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{18}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListContendersRequest) GetName() []byte {
@@ -1454,7 +1945,7 @@ type ListContendersResponse struct {
 
 func (x *ListContendersResponse) Reset() {
 	*x = ListContendersResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[19]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1957,7 @@ func (x *ListContendersResponse) String() string {
 func (*ListContendersResponse) ProtoMessage() {}
 
 func (x *ListContendersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[19]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1970,7 @@ func (x *ListContendersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendersResponse.ProtoReflect.Descriptor instead.
 func (*ListContendersResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{19}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListContendersResponse) GetHeader() *ResponseHeader {
@@ -1503,6 +1994,1152 @@ func (x *ListContendersResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type Item struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It identifies the item in its queue.
+	Id    []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// An item of a higher priority is claimed first.
+	Priority      int32 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Item) Reset() {
+	*x = Item{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Item) ProtoMessage() {}
+
+func (x *Item) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Item.ProtoReflect.Descriptor instead.
+func (*Item) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Item) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Item) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Item) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+type SubmitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// At most 128. An item whose ID is in the queue is not added.
+	Items []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// An item that is returned after this many claims moves to dead_letter_prefix + ID. 0 means 10.
+	MaxAttempts int32 `protobuf:"varint,3,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	// The default is NAME/dead/. The caller needs write permission for it.
+	DeadLetterPrefix []byte `protobuf:"bytes,4,opt,name=dead_letter_prefix,json=deadLetterPrefix,proto3" json:"dead_letter_prefix,omitempty"`
+	// If it is not 0, an item whose ID has been in the queue at this revision or a later one is not added either.
+	// So read the revision first and repeat the same request after an unknown outcome: no item runs twice, even if it has been completed by then.
+	// The call fails with etcd's compaction error if the history no longer has that revision.
+	SinceRevision int64 `protobuf:"varint,5,opt,name=since_revision,json=sinceRevision,proto3" json:"since_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitRequest) Reset() {
+	*x = SubmitRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitRequest) ProtoMessage() {}
+
+func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
+func (*SubmitRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SubmitRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetMaxAttempts() int32 {
+	if x != nil {
+		return x.MaxAttempts
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetDeadLetterPrefix() []byte {
+	if x != nil {
+		return x.DeadLetterPrefix
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetSinceRevision() int64 {
+	if x != nil {
+		return x.SinceRevision
+	}
+	return 0
+}
+
+type SubmitResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The indexes of the items that were not added.
+	DuplicateIndexes []int32 `protobuf:"varint,2,rep,packed,name=duplicate_indexes,json=duplicateIndexes,proto3" json:"duplicate_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SubmitResponse) Reset() {
+	*x = SubmitResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitResponse) ProtoMessage() {}
+
+func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
+func (*SubmitResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SubmitResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetDuplicateIndexes() []int32 {
+	if x != nil {
+		return x.DuplicateIndexes
+	}
+	return nil
+}
+
+// Job is a claimed item.
+type Job struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Item  *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	// 1 for the item's first claim.
+	Attempt int32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The mod revision of the item's key.
+	ItemRevision int64 `protobuf:"varint,3,opt,name=item_revision,json=itemRevision,proto3" json:"item_revision,omitempty"`
+	// The value of the worker's ClaimRequest.
+	Owner         []byte `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Job) Reset() {
+	*x = Job{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Job) ProtoMessage() {}
+
+func (x *Job) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Job.ProtoReflect.Descriptor instead.
+func (*Job) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Job) GetItem() *Item {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *Job) GetAttempt() int32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Job) GetItemRevision() int64 {
+	if x != nil {
+		return x.ItemRevision
+	}
+	return 0
+}
+
+func (x *Job) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+// The fields are those of AcquireRequest.
+type ClaimRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Lease int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Value []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// If no item can be claimed at once, create no worker.
+	OnlyIfFree         bool `protobuf:"varint,5,opt,name=only_if_free,json=onlyIfFree,proto3" json:"only_if_free,omitempty"`
+	ChecksLossRevision bool `protobuf:"varint,6,opt,name=checks_loss_revision,json=checksLossRevision,proto3" json:"checks_loss_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ClaimRequest) Reset() {
+	*x = ClaimRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimRequest) ProtoMessage() {}
+
+func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
+func (*ClaimRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ClaimRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetOnlyIfFree() bool {
+	if x != nil {
+		return x.OnlyIfFree
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetChecksLossRevision() bool {
+	if x != nil {
+		return x.ChecksLossRevision
+	}
+	return false
+}
+
+type ClaimResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// It has no name and no value. Its token grows from each claim of an item to the next.
+	Contender *Contender `protobuf:"bytes,2,opt,name=contender,proto3" json:"contender,omitempty"`
+	// It is absent while the worker waits.
+	Job           *Job `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimResponse) Reset() {
+	*x = ClaimResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimResponse) ProtoMessage() {}
+
+func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
+func (*ClaimResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ClaimResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ClaimResponse) GetContender() *Contender {
+	if x != nil {
+		return x.Contender
+	}
+	return nil
+}
+
+func (x *ClaimResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+// Operation has the encoding of etcd's RequestOp.
+type Operation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*Operation_RequestPut
+	//	*Operation_RequestDeleteRange
+	Request       isOperation_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation) Reset() {
+	*x = Operation{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation) ProtoMessage() {}
+
+func (x *Operation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation.ProtoReflect.Descriptor instead.
+func (*Operation) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Operation) GetRequest() isOperation_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Operation) GetRequestPut() *Operation_Put {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_RequestPut); ok {
+			return x.RequestPut
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRequestDeleteRange() *Operation_DeleteRange {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_RequestDeleteRange); ok {
+			return x.RequestDeleteRange
+		}
+	}
+	return nil
+}
+
+type isOperation_Request interface {
+	isOperation_Request()
+}
+
+type Operation_RequestPut struct {
+	RequestPut *Operation_Put `protobuf:"bytes,2,opt,name=request_put,json=requestPut,proto3,oneof"`
+}
+
+type Operation_RequestDeleteRange struct {
+	RequestDeleteRange *Operation_DeleteRange `protobuf:"bytes,3,opt,name=request_delete_range,json=requestDeleteRange,proto3,oneof"`
+}
+
+func (*Operation_RequestPut) isOperation_Request() {}
+
+func (*Operation_RequestDeleteRange) isOperation_Request() {}
+
+// Fence holds if the key has the create revision token.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Fence) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Fence) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// It fails with REASON_CONTENDER_LOST if the claim has ended, or if its item no longer has item_revision.
+type CompleteRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Key          []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Lease        int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch        uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Token        int64                  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	ItemRevision int64                  `protobuf:"varint,5,opt,name=item_revision,json=itemRevision,proto3" json:"item_revision,omitempty"`
+	// They need the permissions of a transaction.
+	Operations []*Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Other locks that must still be held. Otherwise the call fails with REASON_FENCE_FAILED, and the claim stays.
+	Fences []*Fence `protobuf:"bytes,7,rep,name=fences,proto3" json:"fences,omitempty"`
+	// Then repeat the worker's Claim, in the same commit.
+	ClaimNext     bool `protobuf:"varint,8,opt,name=claim_next,json=claimNext,proto3" json:"claim_next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteRequest) Reset() {
+	*x = CompleteRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteRequest) ProtoMessage() {}
+
+func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
+func (*CompleteRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CompleteRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetItemRevision() int64 {
+	if x != nil {
+		return x.ItemRevision
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetClaimNext() bool {
+	if x != nil {
+		return x.ClaimNext
+	}
+	return false
+}
+
+type CompleteResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// With claim_next, these are the fields of ClaimResponse. The contender is absent if that claim was refused.
+	Contender     *Contender `protobuf:"bytes,2,opt,name=contender,proto3" json:"contender,omitempty"`
+	Job           *Job       `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteResponse) Reset() {
+	*x = CompleteResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteResponse) ProtoMessage() {}
+
+func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
+func (*CompleteResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *CompleteResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *CompleteResponse) GetContender() *Contender {
+	if x != nil {
+		return x.Contender
+	}
+	return nil
+}
+
+func (x *CompleteResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+type ListQueuesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The queues whose names start with prefix and are above after_name, in the order of their names.
+	Prefix    []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	AfterName []byte `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
+	// The default and the maximum are 1,000.
+	Limit         int64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQueuesRequest) Reset() {
+	*x = ListQueuesRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueuesRequest) ProtoMessage() {}
+
+func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueuesRequest.ProtoReflect.Descriptor instead.
+func (*ListQueuesRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListQueuesRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ListQueuesRequest) GetAfterName() []byte {
+	if x != nil {
+		return x.AfterName
+	}
+	return nil
+}
+
+func (x *ListQueuesRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// QueueStatus describes a work queue that has an item or a worker.
+type QueueStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WaitingItems   int64                  `protobuf:"varint,2,opt,name=waiting_items,json=waitingItems,proto3" json:"waiting_items,omitempty"`
+	ClaimedItems   int64                  `protobuf:"varint,3,opt,name=claimed_items,json=claimedItems,proto3" json:"claimed_items,omitempty"`
+	WaitingWorkers int64                  `protobuf:"varint,4,opt,name=waiting_workers,json=waitingWorkers,proto3" json:"waiting_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QueueStatus) Reset() {
+	*x = QueueStatus{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueStatus) ProtoMessage() {}
+
+func (x *QueueStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
+func (*QueueStatus) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *QueueStatus) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *QueueStatus) GetWaitingItems() int64 {
+	if x != nil {
+		return x.WaitingItems
+	}
+	return 0
+}
+
+func (x *QueueStatus) GetClaimedItems() int64 {
+	if x != nil {
+		return x.ClaimedItems
+	}
+	return 0
+}
+
+func (x *QueueStatus) GetWaitingWorkers() int64 {
+	if x != nil {
+		return x.WaitingWorkers
+	}
+	return 0
+}
+
+type ListQueuesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Queues        []*QueueStatus         `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
+	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQueuesResponse) Reset() {
+	*x = ListQueuesResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueuesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueuesResponse) ProtoMessage() {}
+
+func (x *ListQueuesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueuesResponse.ProtoReflect.Descriptor instead.
+func (*ListQueuesResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ListQueuesResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ListQueuesResponse) GetQueues() []*QueueStatus {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
+func (x *ListQueuesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+// Generations start at 0, and open in order. A repeated arrival changes nothing.
+type ArriveRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Participant []byte                 `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	// The number of distinct participants that opens the generation. All its arrivals must state the same.
+	ParticipantCount int64 `protobuf:"varint,4,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ArriveRequest) Reset() {
+	*x = ArriveRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArriveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArriveRequest) ProtoMessage() {}
+
+func (x *ArriveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArriveRequest.ProtoReflect.Descriptor instead.
+func (*ArriveRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ArriveRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ArriveRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ArriveRequest) GetParticipant() []byte {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+func (x *ArriveRequest) GetParticipantCount() int64 {
+	if x != nil {
+		return x.ParticipantCount
+	}
+	return 0
+}
+
+type ArriveResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	IsOpen bool                   `protobuf:"varint,2,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// The distinct participants so far, while the generation is not open.
+	ArrivedCount  int64 `protobuf:"varint,3,opt,name=arrived_count,json=arrivedCount,proto3" json:"arrived_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArriveResponse) Reset() {
+	*x = ArriveResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArriveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArriveResponse) ProtoMessage() {}
+
+func (x *ArriveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArriveResponse.ProtoReflect.Descriptor instead.
+func (*ArriveResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ArriveResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ArriveResponse) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *ArriveResponse) GetArrivedCount() int64 {
+	if x != nil {
+		return x.ArrivedCount
+	}
+	return 0
+}
+
+type AddRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An absent key counts as 0. An existing one keeps its lease.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Delta         int64  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddRequest) Reset() {
+	*x = AddRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddRequest) ProtoMessage() {}
+
+func (x *AddRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
+func (*AddRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AddRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AddRequest) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+type AddResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The counter after this command.
+	Value         int64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddResponse) Reset() {
+	*x = AddResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddResponse) ProtoMessage() {}
+
+func (x *AddResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
+func (*AddResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AddResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *AddResponse) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // Failure is in the details of a call's status. A call that fails with it has changed nothing.
 type Failure struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1515,7 +3152,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[20]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +3164,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[20]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +3177,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{20}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1564,6 +3201,118 @@ func (x *Failure) GetRetryDelayMilliseconds() int64 {
 	return 0
 }
 
+type Operation_Put struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Lease         int64                  `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_Put) Reset() {
+	*x = Operation_Put{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_Put) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_Put) ProtoMessage() {}
+
+func (x *Operation_Put) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
+func (*Operation_Put) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *Operation_Put) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Operation_Put) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Operation_Put) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+type Operation_DeleteRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	RangeEnd      []byte                 `protobuf:"bytes,2,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_DeleteRange) Reset() {
+	*x = Operation_DeleteRange{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_DeleteRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_DeleteRange) ProtoMessage() {}
+
+func (x *Operation_DeleteRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_DeleteRange.ProtoReflect.Descriptor instead.
+func (*Operation_DeleteRange) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32, 1}
+}
+
+func (x *Operation_DeleteRange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Operation_DeleteRange) GetRangeEnd() []byte {
+	if x != nil {
+		return x.RangeEnd
+	}
+	return nil
+}
+
 var File_api_coordinationpb_coordination_proto protoreflect.FileDescriptor
 
 const file_api_coordinationpb_coordination_proto_rawDesc = "" +
@@ -1575,7 +3324,7 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x1b\n" +
-	"\traft_term\x18\x04 \x01(\x04R\braftTerm\"\xf7\x01\n" +
+	"\traft_term\x18\x04 \x01(\x04R\braftTerm\"\xbf\x02\n" +
 	"\tContender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1584,7 +3333,14 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\fmod_revision\x18\x05 \x01(\x03R\vmodRevision\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x120\n" +
 	"\x05state\x18\a \x01(\x0e2\x1a.quorate.v1.ContenderStateR\x05state\x12-\n" +
-	"\x04form\x18\b \x01(\x0e2\x19.quorate.v1.ContenderFormR\x04form\"\xba\x01\n" +
+	"\x04form\x18\b \x01(\x0e2\x19.quorate.v1.ContenderFormR\x04form\x12'\n" +
+	"\x05share\x18\t \x01(\v2\x11.quorate.v1.ShareR\x05share\x12\x1d\n" +
+	"\n" +
+	"group_size\x18\n" +
+	" \x01(\x05R\tgroupSize\";\n" +
+	"\x05Share\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x01(\x03R\bcapacity\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x03R\x06weight\"\xe3\x01\n" +
 	"\x0eAcquireRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
@@ -1592,20 +3348,53 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12 \n" +
 	"\fonly_if_free\x18\x05 \x01(\bR\n" +
 	"onlyIfFree\x120\n" +
-	"\x14checks_loss_revision\x18\x06 \x01(\bR\x12checksLossRevision\"z\n" +
+	"\x14checks_loss_revision\x18\x06 \x01(\bR\x12checksLossRevision\x12'\n" +
+	"\x05share\x18\a \x01(\v2\x11.quorate.v1.ShareR\x05share\"z\n" +
 	"\x0fAcquireResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x123\n" +
-	"\tcontender\x18\x02 \x01(\v2\x15.quorate.v1.ContenderR\tcontender\"5\n" +
+	"\tcontender\x18\x02 \x01(\v2\x15.quorate.v1.ContenderR\tcontender\"G\n" +
+	"\bResource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12'\n" +
+	"\x05share\x18\x02 \x01(\v2\x11.quorate.v1.ShareR\x05share\"\xdd\x01\n" +
+	"\x11AcquireAllRequest\x122\n" +
+	"\tresources\x18\x01 \x03(\v2\x14.quorate.v1.ResourceR\tresources\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12 \n" +
+	"\fonly_if_free\x18\x05 \x01(\bR\n" +
+	"onlyIfFree\x120\n" +
+	"\x14checks_loss_revision\x18\x06 \x01(\bR\x12checksLossRevision\"\x7f\n" +
+	"\x12AcquireAllResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x125\n" +
+	"\n" +
+	"contenders\x18\x02 \x03(\v2\x15.quorate.v1.ContenderR\n" +
+	"contenders\"\xd6\x01\n" +
+	"\x11AcquireAnyRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12 \n" +
+	"\fonly_if_free\x18\x05 \x01(\bR\n" +
+	"onlyIfFree\x120\n" +
+	"\x14checks_loss_revision\x18\x06 \x01(\bR\x12checksLossRevision\x12\x15\n" +
+	"\x06set_id\x18\a \x01(\fR\x05setId\"\xac\x01\n" +
+	"\x12AcquireAnyResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x123\n" +
+	"\tcontender\x18\x02 \x01(\v2\x15.quorate.v1.ContenderR\tcontender\x12-\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.quorate.v1.ContenderR\x06holder\"5\n" +
 	"\vWaitRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"B\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"\x94\x01\n" +
 	"\fWaitResponse\x122\n" +
-	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\"d\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12!\n" +
+	"\x03job\x18\x02 \x01(\v2\x0f.quorate.v1.JobR\x03job\x12-\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.quorate.v1.ContenderR\x06holder\"\x81\x01\n" +
 	"\x0eReleaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x03R\x05token\"\x88\x01\n" +
+	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x1b\n" +
+	"\tis_unused\x18\x05 \x01(\bR\bisUnused\"\x88\x01\n" +
 	"\x0fReleaseResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12A\n" +
 	"\x0eprevious_state\x18\x02 \x01(\x0e2\x1a.quorate.v1.ContenderStateR\rpreviousState\"{\n" +
@@ -1661,11 +3450,104 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\n" +
 	"contenders\x18\x02 \x03(\v2\x15.quorate.v1.ContenderR\n" +
 	"contenders\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\"\xdf\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\"H\n" +
+	"\x04Item\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\x05R\bpriority\"\xc3\x01\n" +
+	"\rSubmitRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
+	"\x05items\x18\x02 \x03(\v2\x10.quorate.v1.ItemR\x05items\x12!\n" +
+	"\fmax_attempts\x18\x03 \x01(\x05R\vmaxAttempts\x12,\n" +
+	"\x12dead_letter_prefix\x18\x04 \x01(\fR\x10deadLetterPrefix\x12%\n" +
+	"\x0esince_revision\x18\x05 \x01(\x03R\rsinceRevision\"q\n" +
+	"\x0eSubmitResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12+\n" +
+	"\x11duplicate_indexes\x18\x02 \x03(\x05R\x10duplicateIndexes\"\x80\x01\n" +
+	"\x03Job\x12$\n" +
+	"\x04item\x18\x01 \x01(\v2\x10.quorate.v1.ItemR\x04item\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x05R\aattempt\x12#\n" +
+	"\ritem_revision\x18\x03 \x01(\x03R\fitemRevision\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\fR\x05owner\"\xb8\x01\n" +
+	"\fClaimRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12 \n" +
+	"\fonly_if_free\x18\x05 \x01(\bR\n" +
+	"onlyIfFree\x120\n" +
+	"\x14checks_loss_revision\x18\x06 \x01(\bR\x12checksLossRevision\"\x9b\x01\n" +
+	"\rClaimResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x123\n" +
+	"\tcontender\x18\x02 \x01(\v2\x15.quorate.v1.ContenderR\tcontender\x12!\n" +
+	"\x03job\x18\x03 \x01(\v2\x0f.quorate.v1.JobR\x03job\"\xae\x02\n" +
+	"\tOperation\x12<\n" +
+	"\vrequest_put\x18\x02 \x01(\v2\x19.quorate.v1.Operation.PutH\x00R\n" +
+	"requestPut\x12U\n" +
+	"\x14request_delete_range\x18\x03 \x01(\v2!.quorate.v1.Operation.DeleteRangeH\x00R\x12requestDeleteRange\x1aC\n" +
+	"\x03Put\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
+	"\x05lease\x18\x03 \x01(\x03R\x05lease\x1a<\n" +
+	"\vDeleteRange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
+	"\trange_end\x18\x02 \x01(\fR\brangeEndB\t\n" +
+	"\arequest\"/\n" +
+	"\x05Fence\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"\x8b\x02\n" +
+	"\x0fCompleteRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x03R\x05token\x12#\n" +
+	"\ritem_revision\x18\x05 \x01(\x03R\fitemRevision\x125\n" +
+	"\n" +
+	"operations\x18\x06 \x03(\v2\x15.quorate.v1.OperationR\n" +
+	"operations\x12)\n" +
+	"\x06fences\x18\a \x03(\v2\x11.quorate.v1.FenceR\x06fences\x12\x1d\n" +
+	"\n" +
+	"claim_next\x18\b \x01(\bR\tclaimNext\"\x9e\x01\n" +
+	"\x10CompleteResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x123\n" +
+	"\tcontender\x18\x02 \x01(\v2\x15.quorate.v1.ContenderR\tcontender\x12!\n" +
+	"\x03job\x18\x03 \x01(\v2\x0f.quorate.v1.JobR\x03job\"`\n" +
+	"\x11ListQueuesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x02 \x01(\fR\tafterName\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\x94\x01\n" +
+	"\vQueueStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
+	"\rwaiting_items\x18\x02 \x01(\x03R\fwaitingItems\x12#\n" +
+	"\rclaimed_items\x18\x03 \x01(\x03R\fclaimedItems\x12'\n" +
+	"\x0fwaiting_workers\x18\x04 \x01(\x03R\x0ewaitingWorkers\"\x94\x01\n" +
+	"\x12ListQueuesResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12/\n" +
+	"\x06queues\x18\x02 \x03(\v2\x17.quorate.v1.QueueStatusR\x06queues\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x92\x01\n" +
+	"\rArriveRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\fR\vparticipant\x12+\n" +
+	"\x11participant_count\x18\x04 \x01(\x03R\x10participantCount\"\x82\x01\n" +
+	"\x0eArriveResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12\x17\n" +
+	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x12#\n" +
+	"\rarrived_count\x18\x03 \x01(\x03R\farrivedCount\"4\n" +
+	"\n" +
+	"AddRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\"W\n" +
+	"\vAddResponse\x122\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value\"\x88\x05\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.quorate.v1.Failure.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
-	"\x18retry_delay_milliseconds\x18\x03 \x01(\x03R\x16retryDelayMilliseconds\"\xcf\x02\n" +
+	"\x18retry_delay_milliseconds\x18\x03 \x01(\x03R\x16retryDelayMilliseconds\"\xf8\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREASON_UPGRADE_NOT_FINALIZED\x10\x01\x12\x16\n" +
@@ -1679,20 +3561,32 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x1aREASON_HOLDER_HAS_NO_LEASE\x10\t\x12\x18\n" +
 	"\x14REASON_RESTORE_DELAY\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aREASON_HISTORY_ROLLED_BACK\x10\v*\x87\x01\n" +
+	"\x1aREASON_HISTORY_ROLLED_BACK\x10\v\x12\x1e\n" +
+	"\x1aREASON_DEFINITION_MISMATCH\x10\f\x12\x1b\n" +
+	"\x17REASON_UNKNOWN_NAME_SET\x10\r\x12\x18\n" +
+	"\x14REASON_LIMIT_REACHED\x10\x0e\x12\x17\n" +
+	"\x13REASON_FENCE_FAILED\x10\x0f\x12\x1b\n" +
+	"\x17REASON_GENERATION_AHEAD\x10\x10\x12\x1a\n" +
+	"\x16REASON_INVALID_COUNTER\x10\x11*\x87\x01\n" +
 	"\x0eContenderState\x12\x1f\n" +
 	"\x1bCONTENDER_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CONTENDER_STATE_WAITING\x10\x01\x12\x1b\n" +
 	"\x17CONTENDER_STATE_GRANTED\x10\x02\x12\x1a\n" +
-	"\x16CONTENDER_STATE_BROKEN\x10\x03*\xad\x01\n" +
+	"\x16CONTENDER_STATE_BROKEN\x10\x03*\xe7\x01\n" +
 	"\rContenderForm\x12\x1e\n" +
 	"\x1aCONTENDER_FORM_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bCONTENDER_FORM_COORDINATION\x10\x01\x12\x1f\n" +
 	"\x1bCONTENDER_FORM_SERVICE_CALL\x10\x02\x12\x1d\n" +
 	"\x19CONTENDER_FORM_CLIENT_KEY\x10\x03\x12\x1b\n" +
-	"\x17CONTENDER_FORM_TRY_LOCK\x10\x042\x81\x05\n" +
+	"\x17CONTENDER_FORM_TRY_LOCK\x10\x04\x12\x19\n" +
+	"\x15CONTENDER_FORM_WORKER\x10\x05\x12\x1d\n" +
+	"\x19CONTENDER_FORM_ANY_WAITER\x10\x062\xa7\t\n" +
 	"\fCoordination\x12B\n" +
-	"\aAcquire\x12\x1a.quorate.v1.AcquireRequest\x1a\x1b.quorate.v1.AcquireResponse\x129\n" +
+	"\aAcquire\x12\x1a.quorate.v1.AcquireRequest\x1a\x1b.quorate.v1.AcquireResponse\x12K\n" +
+	"\n" +
+	"AcquireAll\x12\x1d.quorate.v1.AcquireAllRequest\x1a\x1e.quorate.v1.AcquireAllResponse\x12K\n" +
+	"\n" +
+	"AcquireAny\x12\x1d.quorate.v1.AcquireAnyRequest\x1a\x1e.quorate.v1.AcquireAnyResponse\x129\n" +
 	"\x04Wait\x12\x17.quorate.v1.WaitRequest\x1a\x18.quorate.v1.WaitResponse\x12B\n" +
 	"\aRelease\x12\x1a.quorate.v1.ReleaseRequest\x1a\x1b.quorate.v1.ReleaseResponse\x12E\n" +
 	"\bProclaim\x12\x1b.quorate.v1.ProclaimRequest\x1a\x1c.quorate.v1.ProclaimResponse\x12E\n" +
@@ -1701,7 +3595,14 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05Renew\x12\x18.quorate.v1.RenewRequest\x1a\x19.quorate.v1.RenewResponse\x12K\n" +
 	"\n" +
 	"RaiseEpoch\x12\x1d.quorate.v1.RaiseEpochRequest\x1a\x1e.quorate.v1.RaiseEpochResponse\x12W\n" +
-	"\x0eListContenders\x12!.quorate.v1.ListContendersRequest\x1a\".quorate.v1.ListContendersResponseB\x1cZ\x1aquorate/api/coordinationpbb\x06proto3"
+	"\x0eListContenders\x12!.quorate.v1.ListContendersRequest\x1a\".quorate.v1.ListContendersResponse\x12?\n" +
+	"\x06Submit\x12\x19.quorate.v1.SubmitRequest\x1a\x1a.quorate.v1.SubmitResponse\x12<\n" +
+	"\x05Claim\x12\x18.quorate.v1.ClaimRequest\x1a\x19.quorate.v1.ClaimResponse\x12E\n" +
+	"\bComplete\x12\x1b.quorate.v1.CompleteRequest\x1a\x1c.quorate.v1.CompleteResponse\x12K\n" +
+	"\n" +
+	"ListQueues\x12\x1d.quorate.v1.ListQueuesRequest\x1a\x1e.quorate.v1.ListQueuesResponse\x12?\n" +
+	"\x06Arrive\x12\x19.quorate.v1.ArriveRequest\x1a\x1a.quorate.v1.ArriveResponse\x126\n" +
+	"\x03Add\x12\x16.quorate.v1.AddRequest\x1a\x17.quorate.v1.AddResponseB\x1cZ\x1aquorate/api/coordinationpbb\x06proto3"
 
 var (
 	file_api_coordinationpb_coordination_proto_rawDescOnce sync.Once
@@ -1716,73 +3617,142 @@ func file_api_coordinationpb_coordination_proto_rawDescGZIP() []byte {
 }
 
 var file_api_coordinationpb_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_coordinationpb_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_coordinationpb_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_coordinationpb_coordination_proto_goTypes = []any{
 	(ContenderState)(0),            // 0: quorate.v1.ContenderState
 	(ContenderForm)(0),             // 1: quorate.v1.ContenderForm
 	(Failure_Reason)(0),            // 2: quorate.v1.Failure.Reason
 	(*ResponseHeader)(nil),         // 3: quorate.v1.ResponseHeader
 	(*Contender)(nil),              // 4: quorate.v1.Contender
-	(*AcquireRequest)(nil),         // 5: quorate.v1.AcquireRequest
-	(*AcquireResponse)(nil),        // 6: quorate.v1.AcquireResponse
-	(*WaitRequest)(nil),            // 7: quorate.v1.WaitRequest
-	(*WaitResponse)(nil),           // 8: quorate.v1.WaitResponse
-	(*ReleaseRequest)(nil),         // 9: quorate.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 10: quorate.v1.ReleaseResponse
-	(*ProclaimRequest)(nil),        // 11: quorate.v1.ProclaimRequest
-	(*ProclaimResponse)(nil),       // 12: quorate.v1.ProclaimResponse
-	(*TransferRequest)(nil),        // 13: quorate.v1.TransferRequest
-	(*TransferResponse)(nil),       // 14: quorate.v1.TransferResponse
-	(*BreakRequest)(nil),           // 15: quorate.v1.BreakRequest
-	(*BreakResponse)(nil),          // 16: quorate.v1.BreakResponse
-	(*RenewRequest)(nil),           // 17: quorate.v1.RenewRequest
-	(*RenewResponse)(nil),          // 18: quorate.v1.RenewResponse
-	(*RaiseEpochRequest)(nil),      // 19: quorate.v1.RaiseEpochRequest
-	(*RaiseEpochResponse)(nil),     // 20: quorate.v1.RaiseEpochResponse
-	(*ListContendersRequest)(nil),  // 21: quorate.v1.ListContendersRequest
-	(*ListContendersResponse)(nil), // 22: quorate.v1.ListContendersResponse
-	(*Failure)(nil),                // 23: quorate.v1.Failure
+	(*Share)(nil),                  // 5: quorate.v1.Share
+	(*AcquireRequest)(nil),         // 6: quorate.v1.AcquireRequest
+	(*AcquireResponse)(nil),        // 7: quorate.v1.AcquireResponse
+	(*Resource)(nil),               // 8: quorate.v1.Resource
+	(*AcquireAllRequest)(nil),      // 9: quorate.v1.AcquireAllRequest
+	(*AcquireAllResponse)(nil),     // 10: quorate.v1.AcquireAllResponse
+	(*AcquireAnyRequest)(nil),      // 11: quorate.v1.AcquireAnyRequest
+	(*AcquireAnyResponse)(nil),     // 12: quorate.v1.AcquireAnyResponse
+	(*WaitRequest)(nil),            // 13: quorate.v1.WaitRequest
+	(*WaitResponse)(nil),           // 14: quorate.v1.WaitResponse
+	(*ReleaseRequest)(nil),         // 15: quorate.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 16: quorate.v1.ReleaseResponse
+	(*ProclaimRequest)(nil),        // 17: quorate.v1.ProclaimRequest
+	(*ProclaimResponse)(nil),       // 18: quorate.v1.ProclaimResponse
+	(*TransferRequest)(nil),        // 19: quorate.v1.TransferRequest
+	(*TransferResponse)(nil),       // 20: quorate.v1.TransferResponse
+	(*BreakRequest)(nil),           // 21: quorate.v1.BreakRequest
+	(*BreakResponse)(nil),          // 22: quorate.v1.BreakResponse
+	(*RenewRequest)(nil),           // 23: quorate.v1.RenewRequest
+	(*RenewResponse)(nil),          // 24: quorate.v1.RenewResponse
+	(*RaiseEpochRequest)(nil),      // 25: quorate.v1.RaiseEpochRequest
+	(*RaiseEpochResponse)(nil),     // 26: quorate.v1.RaiseEpochResponse
+	(*ListContendersRequest)(nil),  // 27: quorate.v1.ListContendersRequest
+	(*ListContendersResponse)(nil), // 28: quorate.v1.ListContendersResponse
+	(*Item)(nil),                   // 29: quorate.v1.Item
+	(*SubmitRequest)(nil),          // 30: quorate.v1.SubmitRequest
+	(*SubmitResponse)(nil),         // 31: quorate.v1.SubmitResponse
+	(*Job)(nil),                    // 32: quorate.v1.Job
+	(*ClaimRequest)(nil),           // 33: quorate.v1.ClaimRequest
+	(*ClaimResponse)(nil),          // 34: quorate.v1.ClaimResponse
+	(*Operation)(nil),              // 35: quorate.v1.Operation
+	(*Fence)(nil),                  // 36: quorate.v1.Fence
+	(*CompleteRequest)(nil),        // 37: quorate.v1.CompleteRequest
+	(*CompleteResponse)(nil),       // 38: quorate.v1.CompleteResponse
+	(*ListQueuesRequest)(nil),      // 39: quorate.v1.ListQueuesRequest
+	(*QueueStatus)(nil),            // 40: quorate.v1.QueueStatus
+	(*ListQueuesResponse)(nil),     // 41: quorate.v1.ListQueuesResponse
+	(*ArriveRequest)(nil),          // 42: quorate.v1.ArriveRequest
+	(*ArriveResponse)(nil),         // 43: quorate.v1.ArriveResponse
+	(*AddRequest)(nil),             // 44: quorate.v1.AddRequest
+	(*AddResponse)(nil),            // 45: quorate.v1.AddResponse
+	(*Failure)(nil),                // 46: quorate.v1.Failure
+	(*Operation_Put)(nil),          // 47: quorate.v1.Operation.Put
+	(*Operation_DeleteRange)(nil),  // 48: quorate.v1.Operation.DeleteRange
 }
 var file_api_coordinationpb_coordination_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Contender.state:type_name -> quorate.v1.ContenderState
 	1,  // 1: quorate.v1.Contender.form:type_name -> quorate.v1.ContenderForm
-	3,  // 2: quorate.v1.AcquireResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 3: quorate.v1.AcquireResponse.contender:type_name -> quorate.v1.Contender
-	3,  // 4: quorate.v1.WaitResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 5: quorate.v1.ReleaseResponse.header:type_name -> quorate.v1.ResponseHeader
-	0,  // 6: quorate.v1.ReleaseResponse.previous_state:type_name -> quorate.v1.ContenderState
-	3,  // 7: quorate.v1.ProclaimResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 8: quorate.v1.TransferResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 9: quorate.v1.BreakResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 10: quorate.v1.BreakResponse.holder:type_name -> quorate.v1.Contender
-	3,  // 11: quorate.v1.RenewResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 12: quorate.v1.RaiseEpochResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 13: quorate.v1.ListContendersResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 14: quorate.v1.ListContendersResponse.contenders:type_name -> quorate.v1.Contender
-	2,  // 15: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
-	5,  // 16: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
-	7,  // 17: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
-	9,  // 18: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
-	11, // 19: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
-	13, // 20: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
-	15, // 21: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
-	17, // 22: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
-	19, // 23: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
-	21, // 24: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
-	6,  // 25: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
-	8,  // 26: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
-	10, // 27: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
-	12, // 28: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
-	14, // 29: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
-	16, // 30: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
-	18, // 31: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
-	20, // 32: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
-	22, // 33: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: quorate.v1.Contender.share:type_name -> quorate.v1.Share
+	5,  // 3: quorate.v1.AcquireRequest.share:type_name -> quorate.v1.Share
+	3,  // 4: quorate.v1.AcquireResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 5: quorate.v1.AcquireResponse.contender:type_name -> quorate.v1.Contender
+	5,  // 6: quorate.v1.Resource.share:type_name -> quorate.v1.Share
+	8,  // 7: quorate.v1.AcquireAllRequest.resources:type_name -> quorate.v1.Resource
+	3,  // 8: quorate.v1.AcquireAllResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 9: quorate.v1.AcquireAllResponse.contenders:type_name -> quorate.v1.Contender
+	3,  // 10: quorate.v1.AcquireAnyResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 11: quorate.v1.AcquireAnyResponse.contender:type_name -> quorate.v1.Contender
+	4,  // 12: quorate.v1.AcquireAnyResponse.holder:type_name -> quorate.v1.Contender
+	3,  // 13: quorate.v1.WaitResponse.header:type_name -> quorate.v1.ResponseHeader
+	32, // 14: quorate.v1.WaitResponse.job:type_name -> quorate.v1.Job
+	4,  // 15: quorate.v1.WaitResponse.holder:type_name -> quorate.v1.Contender
+	3,  // 16: quorate.v1.ReleaseResponse.header:type_name -> quorate.v1.ResponseHeader
+	0,  // 17: quorate.v1.ReleaseResponse.previous_state:type_name -> quorate.v1.ContenderState
+	3,  // 18: quorate.v1.ProclaimResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 19: quorate.v1.TransferResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 20: quorate.v1.BreakResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 21: quorate.v1.BreakResponse.holder:type_name -> quorate.v1.Contender
+	3,  // 22: quorate.v1.RenewResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 23: quorate.v1.RaiseEpochResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 24: quorate.v1.ListContendersResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 25: quorate.v1.ListContendersResponse.contenders:type_name -> quorate.v1.Contender
+	29, // 26: quorate.v1.SubmitRequest.items:type_name -> quorate.v1.Item
+	3,  // 27: quorate.v1.SubmitResponse.header:type_name -> quorate.v1.ResponseHeader
+	29, // 28: quorate.v1.Job.item:type_name -> quorate.v1.Item
+	3,  // 29: quorate.v1.ClaimResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 30: quorate.v1.ClaimResponse.contender:type_name -> quorate.v1.Contender
+	32, // 31: quorate.v1.ClaimResponse.job:type_name -> quorate.v1.Job
+	47, // 32: quorate.v1.Operation.request_put:type_name -> quorate.v1.Operation.Put
+	48, // 33: quorate.v1.Operation.request_delete_range:type_name -> quorate.v1.Operation.DeleteRange
+	35, // 34: quorate.v1.CompleteRequest.operations:type_name -> quorate.v1.Operation
+	36, // 35: quorate.v1.CompleteRequest.fences:type_name -> quorate.v1.Fence
+	3,  // 36: quorate.v1.CompleteResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 37: quorate.v1.CompleteResponse.contender:type_name -> quorate.v1.Contender
+	32, // 38: quorate.v1.CompleteResponse.job:type_name -> quorate.v1.Job
+	3,  // 39: quorate.v1.ListQueuesResponse.header:type_name -> quorate.v1.ResponseHeader
+	40, // 40: quorate.v1.ListQueuesResponse.queues:type_name -> quorate.v1.QueueStatus
+	3,  // 41: quorate.v1.ArriveResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 42: quorate.v1.AddResponse.header:type_name -> quorate.v1.ResponseHeader
+	2,  // 43: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
+	6,  // 44: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
+	9,  // 45: quorate.v1.Coordination.AcquireAll:input_type -> quorate.v1.AcquireAllRequest
+	11, // 46: quorate.v1.Coordination.AcquireAny:input_type -> quorate.v1.AcquireAnyRequest
+	13, // 47: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
+	15, // 48: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
+	17, // 49: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
+	19, // 50: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
+	21, // 51: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
+	23, // 52: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
+	25, // 53: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
+	27, // 54: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
+	30, // 55: quorate.v1.Coordination.Submit:input_type -> quorate.v1.SubmitRequest
+	33, // 56: quorate.v1.Coordination.Claim:input_type -> quorate.v1.ClaimRequest
+	37, // 57: quorate.v1.Coordination.Complete:input_type -> quorate.v1.CompleteRequest
+	39, // 58: quorate.v1.Coordination.ListQueues:input_type -> quorate.v1.ListQueuesRequest
+	42, // 59: quorate.v1.Coordination.Arrive:input_type -> quorate.v1.ArriveRequest
+	44, // 60: quorate.v1.Coordination.Add:input_type -> quorate.v1.AddRequest
+	7,  // 61: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
+	10, // 62: quorate.v1.Coordination.AcquireAll:output_type -> quorate.v1.AcquireAllResponse
+	12, // 63: quorate.v1.Coordination.AcquireAny:output_type -> quorate.v1.AcquireAnyResponse
+	14, // 64: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
+	16, // 65: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
+	18, // 66: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
+	20, // 67: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
+	22, // 68: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
+	24, // 69: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
+	26, // 70: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
+	28, // 71: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
+	31, // 72: quorate.v1.Coordination.Submit:output_type -> quorate.v1.SubmitResponse
+	34, // 73: quorate.v1.Coordination.Claim:output_type -> quorate.v1.ClaimResponse
+	38, // 74: quorate.v1.Coordination.Complete:output_type -> quorate.v1.CompleteResponse
+	41, // 75: quorate.v1.Coordination.ListQueues:output_type -> quorate.v1.ListQueuesResponse
+	43, // 76: quorate.v1.Coordination.Arrive:output_type -> quorate.v1.ArriveResponse
+	45, // 77: quorate.v1.Coordination.Add:output_type -> quorate.v1.AddResponse
+	61, // [61:78] is the sub-list for method output_type
+	44, // [44:61] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_coordinationpb_coordination_proto_init() }
@@ -1790,13 +3760,17 @@ func file_api_coordinationpb_coordination_proto_init() {
 	if File_api_coordinationpb_coordination_proto != nil {
 		return
 	}
+	file_api_coordinationpb_coordination_proto_msgTypes[32].OneofWrappers = []any{
+		(*Operation_RequestPut)(nil),
+		(*Operation_RequestDeleteRange)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_coordinationpb_coordination_proto_rawDesc), len(file_api_coordinationpb_coordination_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,4 +1,4 @@
-// Quorate's locks and elections. Replicas and proxies serve this beside etcd's v3 API, from cluster version 5.
+// Quorate's locks, elections, semaphores, work queues, barriers and counters. Replicas and proxies serve this beside etcd's v3 API, from cluster version 5.
 //
 // A contender for the lock NAME is the key NAME/<lease ID in hex>, attached to that lease. The contenders of a name
 // are granted in the order of their create revisions, and that revision is the fencing token. A grant is a put of the
@@ -28,6 +28,8 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Coordination_Acquire_FullMethodName        = "/quorate.v1.Coordination/Acquire"
+	Coordination_AcquireAll_FullMethodName     = "/quorate.v1.Coordination/AcquireAll"
+	Coordination_AcquireAny_FullMethodName     = "/quorate.v1.Coordination/AcquireAny"
 	Coordination_Wait_FullMethodName           = "/quorate.v1.Coordination/Wait"
 	Coordination_Release_FullMethodName        = "/quorate.v1.Coordination/Release"
 	Coordination_Proclaim_FullMethodName       = "/quorate.v1.Coordination/Proclaim"
@@ -36,6 +38,12 @@ const (
 	Coordination_Renew_FullMethodName          = "/quorate.v1.Coordination/Renew"
 	Coordination_RaiseEpoch_FullMethodName     = "/quorate.v1.Coordination/RaiseEpoch"
 	Coordination_ListContenders_FullMethodName = "/quorate.v1.Coordination/ListContenders"
+	Coordination_Submit_FullMethodName         = "/quorate.v1.Coordination/Submit"
+	Coordination_Claim_FullMethodName          = "/quorate.v1.Coordination/Claim"
+	Coordination_Complete_FullMethodName       = "/quorate.v1.Coordination/Complete"
+	Coordination_ListQueues_FullMethodName     = "/quorate.v1.Coordination/ListQueues"
+	Coordination_Arrive_FullMethodName         = "/quorate.v1.Coordination/Arrive"
+	Coordination_Add_FullMethodName            = "/quorate.v1.Coordination/Add"
 )
 
 // CoordinationClient is the client API for Coordination service.
@@ -51,6 +59,13 @@ type CoordinationClient interface {
 	// Acquire appends a contender to the queue of a name, and returns at once. If the lease already has a contender
 	// that Acquire created for that name, it returns that one unchanged. It also needs read and write permission for the key NAME.
 	Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*AcquireResponse, error)
+	// AcquireAll creates a contender for each of up to 128 names, at one revision. They form a group: they are granted,
+	// marked and deleted together, so Wait, Release and Transfer take any one key. It needs the permissions of Acquire for each name.
+	AcquireAll(ctx context.Context, in *AcquireAllRequest, opts ...grpc.CallOption) (*AcquireAllResponse, error)
+	// AcquireAny waits for any one lock of a set of names, and returns at once. Its contender has a name that stands for the set.
+	// The grant creates the contender of a free name in the same revision, and the two form a group.
+	// It needs the permissions of Acquire for each name.
+	AcquireAny(ctx context.Context, in *AcquireAnyRequest, opts ...grpc.CallOption) (*AcquireAnyResponse, error)
 	// Wait returns once a contender is granted. A canceled or failed call leaves the contender in its queue.
 	Wait(ctx context.Context, in *WaitRequest, opts ...grpc.CallOption) (*WaitResponse, error)
 	// Release deletes the caller's own contender, granted or not, and grants the next one in the same commit.
@@ -67,6 +82,22 @@ type CoordinationClient interface {
 	RaiseEpoch(ctx context.Context, in *RaiseEpochRequest, opts ...grpc.CallOption) (*RaiseEpochResponse, error)
 	// ListContenders is a linearizable read of one page of contenders. It needs read permission for their keys.
 	ListContenders(ctx context.Context, in *ListContendersRequest, opts ...grpc.CallOption) (*ListContendersResponse, error)
+	// Submit adds items to the work queue NAME. An item is the key NAME/items/<ID>.
+	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
+	// Claim appends a worker to a work queue, and returns at once. The worker is a contender for NAME, and its grant is
+	// the claim of the first item, by priority and then age. Release or the end of the lease returns the item.
+	// If the lease already has a worker in that queue, Claim returns that one unchanged.
+	Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*ClaimResponse, error)
+	// Complete deletes a claim and its item, and runs the caller's operations in the same revision.
+	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*CompleteResponse, error)
+	// ListQueues is a linearizable read of one page of the work queues whose prefix the caller may read.
+	ListQueues(ctx context.Context, in *ListQueuesRequest, opts ...grpc.CallOption) (*ListQueuesResponse, error)
+	// Arrive counts a participant at the barrier NAME, and returns at once. The value of the key NAME/open is the
+	// number of open generations in decimal, so a participant watches that key until it exceeds its generation.
+	Arrive(ctx context.Context, in *ArriveRequest, opts ...grpc.CallOption) (*ArriveResponse, error)
+	// Add changes a counter, which is a key with a decimal value. It needs read and write permission for that key.
+	// Its outcome can be unknown, like that of a put.
+	Add(ctx context.Context, in *AddRequest, opts ...grpc.CallOption) (*AddResponse, error)
 }
 
 type coordinationClient struct {
@@ -81,6 +112,26 @@ func (c *coordinationClient) Acquire(ctx context.Context, in *AcquireRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcquireResponse)
 	err := c.cc.Invoke(ctx, Coordination_Acquire_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) AcquireAll(ctx context.Context, in *AcquireAllRequest, opts ...grpc.CallOption) (*AcquireAllResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcquireAllResponse)
+	err := c.cc.Invoke(ctx, Coordination_AcquireAll_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) AcquireAny(ctx context.Context, in *AcquireAnyRequest, opts ...grpc.CallOption) (*AcquireAnyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcquireAnyResponse)
+	err := c.cc.Invoke(ctx, Coordination_AcquireAny_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -167,6 +218,66 @@ func (c *coordinationClient) ListContenders(ctx context.Context, in *ListContend
 	return out, nil
 }
 
+func (c *coordinationClient) Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubmitResponse)
+	err := c.cc.Invoke(ctx, Coordination_Submit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*ClaimResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClaimResponse)
+	err := c.cc.Invoke(ctx, Coordination_Claim_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*CompleteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompleteResponse)
+	err := c.cc.Invoke(ctx, Coordination_Complete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) ListQueues(ctx context.Context, in *ListQueuesRequest, opts ...grpc.CallOption) (*ListQueuesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListQueuesResponse)
+	err := c.cc.Invoke(ctx, Coordination_ListQueues_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) Arrive(ctx context.Context, in *ArriveRequest, opts ...grpc.CallOption) (*ArriveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArriveResponse)
+	err := c.cc.Invoke(ctx, Coordination_Arrive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinationClient) Add(ctx context.Context, in *AddRequest, opts ...grpc.CallOption) (*AddResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddResponse)
+	err := c.cc.Invoke(ctx, Coordination_Add_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinationServer is the server API for Coordination service.
 // All implementations must embed UnimplementedCoordinationServer
 // for forward compatibility.
@@ -180,6 +291,13 @@ type CoordinationServer interface {
 	// Acquire appends a contender to the queue of a name, and returns at once. If the lease already has a contender
 	// that Acquire created for that name, it returns that one unchanged. It also needs read and write permission for the key NAME.
 	Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error)
+	// AcquireAll creates a contender for each of up to 128 names, at one revision. They form a group: they are granted,
+	// marked and deleted together, so Wait, Release and Transfer take any one key. It needs the permissions of Acquire for each name.
+	AcquireAll(context.Context, *AcquireAllRequest) (*AcquireAllResponse, error)
+	// AcquireAny waits for any one lock of a set of names, and returns at once. Its contender has a name that stands for the set.
+	// The grant creates the contender of a free name in the same revision, and the two form a group.
+	// It needs the permissions of Acquire for each name.
+	AcquireAny(context.Context, *AcquireAnyRequest) (*AcquireAnyResponse, error)
 	// Wait returns once a contender is granted. A canceled or failed call leaves the contender in its queue.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 	// Release deletes the caller's own contender, granted or not, and grants the next one in the same commit.
@@ -196,6 +314,22 @@ type CoordinationServer interface {
 	RaiseEpoch(context.Context, *RaiseEpochRequest) (*RaiseEpochResponse, error)
 	// ListContenders is a linearizable read of one page of contenders. It needs read permission for their keys.
 	ListContenders(context.Context, *ListContendersRequest) (*ListContendersResponse, error)
+	// Submit adds items to the work queue NAME. An item is the key NAME/items/<ID>.
+	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// Claim appends a worker to a work queue, and returns at once. The worker is a contender for NAME, and its grant is
+	// the claim of the first item, by priority and then age. Release or the end of the lease returns the item.
+	// If the lease already has a worker in that queue, Claim returns that one unchanged.
+	Claim(context.Context, *ClaimRequest) (*ClaimResponse, error)
+	// Complete deletes a claim and its item, and runs the caller's operations in the same revision.
+	Complete(context.Context, *CompleteRequest) (*CompleteResponse, error)
+	// ListQueues is a linearizable read of one page of the work queues whose prefix the caller may read.
+	ListQueues(context.Context, *ListQueuesRequest) (*ListQueuesResponse, error)
+	// Arrive counts a participant at the barrier NAME, and returns at once. The value of the key NAME/open is the
+	// number of open generations in decimal, so a participant watches that key until it exceeds its generation.
+	Arrive(context.Context, *ArriveRequest) (*ArriveResponse, error)
+	// Add changes a counter, which is a key with a decimal value. It needs read and write permission for that key.
+	// Its outcome can be unknown, like that of a put.
+	Add(context.Context, *AddRequest) (*AddResponse, error)
 	mustEmbedUnimplementedCoordinationServer()
 }
 
@@ -208,6 +342,12 @@ type UnimplementedCoordinationServer struct{}
 
 func (UnimplementedCoordinationServer) Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Acquire not implemented")
+}
+func (UnimplementedCoordinationServer) AcquireAll(context.Context, *AcquireAllRequest) (*AcquireAllResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method AcquireAll not implemented")
+}
+func (UnimplementedCoordinationServer) AcquireAny(context.Context, *AcquireAnyRequest) (*AcquireAnyResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method AcquireAny not implemented")
 }
 func (UnimplementedCoordinationServer) Wait(context.Context, *WaitRequest) (*WaitResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Wait not implemented")
@@ -232,6 +372,24 @@ func (UnimplementedCoordinationServer) RaiseEpoch(context.Context, *RaiseEpochRe
 }
 func (UnimplementedCoordinationServer) ListContenders(context.Context, *ListContendersRequest) (*ListContendersResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ListContenders not implemented")
+}
+func (UnimplementedCoordinationServer) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedCoordinationServer) Claim(context.Context, *ClaimRequest) (*ClaimResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Claim not implemented")
+}
+func (UnimplementedCoordinationServer) Complete(context.Context, *CompleteRequest) (*CompleteResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Complete not implemented")
+}
+func (UnimplementedCoordinationServer) ListQueues(context.Context, *ListQueuesRequest) (*ListQueuesResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ListQueues not implemented")
+}
+func (UnimplementedCoordinationServer) Arrive(context.Context, *ArriveRequest) (*ArriveResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Arrive not implemented")
+}
+func (UnimplementedCoordinationServer) Add(context.Context, *AddRequest) (*AddResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Add not implemented")
 }
 func (UnimplementedCoordinationServer) mustEmbedUnimplementedCoordinationServer() {}
 func (UnimplementedCoordinationServer) testEmbeddedByValue()                      {}
@@ -268,6 +426,42 @@ func _Coordination_Acquire_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinationServer).Acquire(ctx, req.(*AcquireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_AcquireAll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcquireAllRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).AcquireAll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_AcquireAll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).AcquireAll(ctx, req.(*AcquireAllRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_AcquireAny_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcquireAnyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).AcquireAny(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_AcquireAny_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).AcquireAny(ctx, req.(*AcquireAnyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -416,6 +610,114 @@ func _Coordination_ListContenders_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordination_Submit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).Submit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_Submit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).Submit(ctx, req.(*SubmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_Claim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).Claim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_Claim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).Claim(ctx, req.(*ClaimRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_Complete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompleteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).Complete(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_Complete_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).Complete(ctx, req.(*CompleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_ListQueues_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListQueuesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).ListQueues(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_ListQueues_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).ListQueues(ctx, req.(*ListQueuesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_Arrive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArriveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).Arrive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_Arrive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).Arrive(ctx, req.(*ArriveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordination_Add_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).Add(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_Add_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).Add(ctx, req.(*AddRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordination_ServiceDesc is the grpc.ServiceDesc for Coordination service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -426,6 +728,14 @@ var Coordination_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Acquire",
 			Handler:    _Coordination_Acquire_Handler,
+		},
+		{
+			MethodName: "AcquireAll",
+			Handler:    _Coordination_AcquireAll_Handler,
+		},
+		{
+			MethodName: "AcquireAny",
+			Handler:    _Coordination_AcquireAny_Handler,
 		},
 		{
 			MethodName: "Wait",
@@ -458,6 +768,30 @@ var Coordination_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListContenders",
 			Handler:    _Coordination_ListContenders_Handler,
+		},
+		{
+			MethodName: "Submit",
+			Handler:    _Coordination_Submit_Handler,
+		},
+		{
+			MethodName: "Claim",
+			Handler:    _Coordination_Claim_Handler,
+		},
+		{
+			MethodName: "Complete",
+			Handler:    _Coordination_Complete_Handler,
+		},
+		{
+			MethodName: "ListQueues",
+			Handler:    _Coordination_ListQueues_Handler,
+		},
+		{
+			MethodName: "Arrive",
+			Handler:    _Coordination_Arrive_Handler,
+		},
+		{
+			MethodName: "Add",
+			Handler:    _Coordination_Add_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -47,6 +47,13 @@ const (
 	KindRaiseEpoch                       // coordinationpb.RaiseEpochRequest
 	KindJoinLockCall                     // lockcallpb.JoinRequest
 	KindLeaveLockCalls                   // lockcallpb.LeaveRequest, without a caller
+	KindAcquireAll                       // coordinationpb.AcquireAllRequest
+	KindAcquireAny                       // coordinationpb.AcquireAnyRequest
+	KindSubmit                           // coordinationpb.SubmitRequest
+	KindClaim                            // coordinationpb.ClaimRequest
+	KindComplete                         // coordinationpb.CompleteRequest
+	KindArrive                           // coordinationpb.ArriveRequest
+	KindAdd                              // coordinationpb.AddRequest
 	kindEnd
 )
 
