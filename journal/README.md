@@ -181,6 +181,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
 | [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
+| [tcp-confirmation](tcp-confirmation.md) | A proxy confirms no write over TCP by PINGs |
 | [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
 | [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
 | [lock-without-watch](lock-without-watch.md) | A holder whose watch waits behind writes misses that its lock is broken |

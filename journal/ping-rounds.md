@@ -1,5 +1,7 @@
 # Distant TCP clients delayed other writers
 
+The PINGs over TCP have since been [removed](tcp-confirmation.md).
+
 **Found by** testers (models) that wrote none of the code. [Write order](write-order.md) has the earlier attempts.
 
 **Symptoms.** The first large writes of hundreds of distant clients delayed a proxy's other large writes by seconds. And one silent TCP client stopped `Lock` for all others.

@@ -1,5 +1,7 @@
 # A timed-out write overwrote a later one
 
+The PINGs over TCP have since been [removed](tcp-confirmation.md).
+
 **Found by** testers (models) that wrote none of the code. The case with a full socket was already known.
 
 **Symptom.** Through a proxy, a write timed out, its client's next write was acknowledged, and the first then overwrote it. That took a pause of the proxy with a TLS client that offers `h2` and `http/1.1`, a concurrent 1 MiB put on the same socket, or, for a role change, a delayed upstream connection.

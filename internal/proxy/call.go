@@ -142,7 +142,6 @@ func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 		// A keepalive stream limits its renewals itself, by flow control.
 		c.startAttempt(flushQueue)
 	case c.isWrite:
-		c.queued.IsHeld = c.method.needsConfirmation() && c.needsHold()
 		c.enterLane(flushQueue, c.proxy.writes)
 	case c.fitsBatch():
 		c.queued.Class = flow.ClassUnordered
@@ -158,9 +157,7 @@ func (c *forwardedCall) enterLane(flushQueue *rpc.FlushQueue, l *lane) {
 	if remaining, hasDeadline := rpc.GetRemainingTime(c.client); hasDeadline {
 		c.queued.Deadline = flushQueue.ReadClock() + remaining
 	}
-	if isHeld := c.queued.IsHeld; l.submitCall(flushQueue, &c.queued) == flow.Waiting && isHeld {
-		c.holdWrite(flushQueue)
-	}
+	l.submitCall(flushQueue, &c.queued)
 }
 
 func (c *forwardedCall) refuseCall(flushQueue *rpc.FlushQueue) {

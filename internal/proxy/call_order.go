@@ -21,8 +21,8 @@ const (
 	minBlockingTicks, maxBlockingTicks = 3, 100
 	// After creditTicks it returns its credit, which other clients need. After maxUnconfirmedTicks it is refused, because it holds memory.
 	creditTicks, maxUnconfirmedTicks = 10, 300
-	// Over TCP, late answers are usual, and a proxy can have thousands of clients. So a change
-	// gets only tcpBlockingTicks at its next positions, and waits for no PING after maxTCPLostCount.
+	// Over TCP, a change waits only until the input that has arrived is read. A proxy can have thousands
+	// of such clients, so a change gets only tcpBlockingTicks at its next maxTCPLostCount positions.
 	tcpBlockingTicks, maxTCPLostCount = 6, 3
 )
 
@@ -30,7 +30,8 @@ var errUnconfirmed = status.Error(codes.Unavailable, outcome.NotProposedText)
 
 // callOrder keeps a change whose client has given up from following that client's later calls, however late its
 // cancellation is noticed. A change takes its position first, and is sent only if its client is confirmed to have
-// been waiting afterwards. Each later call of that client then has a later position. See journal/write-order.md.
+// been waiting afterwards. Each later call of that client then has a later position. Over TCP, the confirmation
+// covers only a cancellation that has arrived. See journal/write-order.md.
 type callOrder struct {
 	executor rpc.Executor
 	// callCount is the number of calls that have a position, including one that is being started.
@@ -129,7 +130,8 @@ func (p *position) newSuccessor(answerTicks int) *position {
 	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, skipsPing: p.skipsPing, isOverTCP: p.isOverTCP}
 	next.blockingTicks = min(2*max(answerTicks, p.blockingTicks), maxBlockingTicks)
 	if isSlow := 2*answerTicks > maxBlockingTicks; p.isOverTCP && next.lostCount <= maxTCPLostCount {
-		next.blockingTicks, next.firstTick, next.skipsPing = tcpBlockingTicks, p.order.tickCount, next.lostCount == maxTCPLostCount
+		next.blockingTicks = tcpBlockingTicks
+		next.firstTick = p.order.tickCount
 	} else if isSlow && p.lostCount == 0 {
 		next.blockingTicks, next.firstTick = creditTicks, p.order.tickCount
 	} else if isSlow && !p.skipsPing {
@@ -212,7 +214,7 @@ func (o *callOrder) suspendLocked(p *position) {
 }
 
 // hasExpiredLocked leaves time for the answer of a client that has just continued.
-// Over TCP, a healthy client can answer arbitrarily late, so its change expires only if other calls may be waiting for it.
+// A congested TCP connection can stay unread for long, so its change expires only if other calls may be waiting for it.
 func (o *callOrder) hasExpiredLocked(p *position) bool {
 	c := p.call
 	return o.tickCount-p.firstTick > maxUnconfirmedTicks && o.tickCount-p.startTick > minBlockingTicks &&

@@ -52,7 +52,7 @@ func (l *lane) setClockOffset(offset time.Duration) {
 	l.queue.SetClockOffset(offset)
 }
 
-func (l *lane) submitCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) flow.Verdict {
+func (l *lane) submitCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) {
 	now, call := flushQueue.GetPollTime(), request.Owner
 	l.mutex.Lock()
 	verdict := l.queue.AddRequest(now, request)
@@ -63,14 +63,6 @@ func (l *lane) submitCall(flushQueue *rpc.FlushQueue, request *flow.Request[queu
 	if l.startCallsAndUnlock(flushQueue); verdict == flow.Refused {
 		call.refuseCall(flushQueue)
 	}
-	return verdict
-}
-
-func (l *lane) releaseHold(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.queue.ReleaseHold(flushQueue.GetPollTime(), request)
-	l.scheduleFlushLocked(flushQueue)
 }
 
 // finishCall returns the credit of request. responseBytes is negative if no upstream has answered it.

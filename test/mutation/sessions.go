@@ -70,6 +70,11 @@ var sessionMutations = []mutation{
 		suite{packagePath: "./internal/transport/rpc", testPattern: "ConfirmationOverTCP"},
 	},
 	{
+		"confirmation over TCP ignores the kernel's input", "internal/transport/reactor/awaited_input.go",
+		"!pollDescriptor(uintptr(s.descriptor), readEvents)", "true",
+		suite{packagePath: "./internal/transport/rpc", testPattern: "ConfirmationOverTCP"},
+	},
+	{
 		"unbatched read passes a canceled write", "internal/proxy/call.go",
 		"case c.skipsCanceledWrites:", "case c.skipsCanceledWrites || !c.method.isBatched():",
 		proxySeeds,

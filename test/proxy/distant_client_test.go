@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,7 +42,7 @@ func copyWithDelay(destination, source net.Conn, getDelay func() time.Duration) 
 	}
 }
 
-// The puts that arrive before the first ACK exceed the 16 MiB that one client may have waiting for credit.
+// The puts that arrive within one round trip exceed the 16 MiB that one client may have waiting for credit.
 func TestFirstWritesOfDistantClientAreNotRefused(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--data-dir", testutil.MakeMemoryDirectory(t)}})
@@ -66,38 +65,11 @@ func putWithTimeout(ctx context.Context, kv pb.KVClient, timeout time.Duration) 
 	return err
 }
 
-func TestFirstWriteOfDistantClientNeedsUnderThreeRoundTrips(t *testing.T) {
-	checkFirstWriteLatency(t, 3)
-}
-
-func TestKnownIssueFirstWriteOfDistantClientNeedsTwoRoundTrips(t *testing.T) {
-	testutil.ExpectFailure(t)
-	checkFirstWriteLatency(t, 2)
-}
-
-func checkFirstWriteLatency(t *testing.T, maxRoundTripCount int) {
+func TestFirstWriteOfDistantClientNeedsUnderTwoRoundTrips(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 900 * time.Millisecond
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--data-dir", testutil.MakeMemoryDirectory(t)}}), newContext(t)
 	kv := pb.NewKVClient(dialWithoutRetries(t, startLatencyRelay(t, c.StartProxy().ClientAddress, roundTrip)))
 	testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
-	testutil.RequireNoError(t, putWithTimeout(ctx, kv, time.Duration(maxRoundTripCount)*roundTrip))
-}
-
-// The connection is measured while it is fast. Then each put is canceled between its two ACKs, unless the connection counts as slow.
-func TestTimedOutWriteMarksConnectionAsSlow(t *testing.T) {
-	t.Parallel()
-	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--data-dir", testutil.MakeMemoryDirectory(t)}}), newContext(t)
-	const roundTrip = time.Second
-	var delay atomic.Int64
-	kv := pb.NewKVClient(dialWithoutRetries(t, startRelay(t, c.StartProxy().ClientAddress, func(_ int, client, server net.Conn) {
-		go func() { _, _ = io.Copy(server, client) }()
-		copyWithDelay(client, server, func() time.Duration { return time.Duration(delay.Load()) })
-	})))
-	testutil.RequireNoError(t, putWithTimeout(ctx, kv, time.Minute))
-	delay.Store(int64(roundTrip))
-	const timeout = roundTrip * 9 / 5
-	_ = putWithTimeout(ctx, kv, timeout) // Its confirmation takes two round trips.
-	time.Sleep(roundTrip)
-	testutil.RequireNoError(t, putWithTimeout(ctx, kv, timeout))
+	testutil.RequireNoError(t, putWithTimeout(ctx, kv, 2*roundTrip))
 }

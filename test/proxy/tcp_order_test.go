@@ -29,25 +29,13 @@ func (c delayedReadConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func TestWriteWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite(t *testing.T) {
-	t.Parallel()
-	checkOrderOverTCP(t, false)
-}
-
 func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	checkOrderOverTCP(t, true)
-}
-
-func checkOrderOverTCP(t *testing.T, isSlow bool) {
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
 	socket, other := dialHeldConn(t, "tcp", proxy.ClientAddress), proxy.NewClient()
-	kv := pb.NewKVClient(newGRPCConn(t, socket, nil))
-	if isSlow {
-		kv = pb.NewKVClient(newGRPCConn(t, slowReadConnection{socket}, nil))
-		testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
-	}
+	kv := pb.NewKVClient(newGRPCConn(t, slowReadConnection{socket}, nil))
+	testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
 	testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
 	waitForTransmission()
 	socket.sendOutput(0, true)
@@ -68,7 +56,6 @@ func checkOrderOverTCP(t *testing.T, isSlow bool) {
 	}
 }
 
-// Only the first puts wait until the connection is measured.
 func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy("--cores", "2"), newContext(t)
@@ -89,9 +76,8 @@ func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// More than the limit of the waiting writes arrives during the first PINGs of a connection.
-func TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The writes that arrive within one round trip exceed the limit of the waiting writes.
+func TestSmallProxyAcceptsFirstWritesOfDistantClients(t *testing.T) {
 	const clientCount = 600
 	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
 	proxy.Kill()

@@ -104,38 +104,23 @@ func postPut(ctx context.Context, client *http.Client, url, key, value string) (
 	return response.Request.Response != nil, err
 }
 
-func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
-	checkOrderOfCanceledChanges(t, "unix")
-}
-
-func TestChangeWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite(t *testing.T) {
-	checkOrderOfCanceledChanges(t, "tcp")
-}
-
 // Each change reaches the proxy only after a later write has returned, and its cancellation later still.
-func checkOrderOfCanceledChanges(t *testing.T, network string) {
+func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
 	proxy := c.StartProxy("--cores", "2")
-	other, address := proxy.NewClient(), proxy.ClientAddress
-	if network == "unix" {
-		address = startUnixProxy(t, proxy)
-	}
+	other, address := proxy.NewClient(), startUnixProxy(t, proxy)
 	buildTLSConfig := func(protocols ...string) *tls.Config {
 		config := c.BuildTLSConfig("root")
 		config.ServerName, config.NextProtos = proxy.Host, protocols
 		return config
 	}
-	// A sender returns a function that changes the key of leader, or only reads if leader is nil.
+	// A sender returns a function that changes the key of leader.
 	type sender func(socket net.Conn) func(ctx context.Context, leader *v3electionpb.LeaderKey) error
 	useGRPC := func(method string, buildRequest func(*v3electionpb.LeaderKey) any, protocols ...string) sender {
 		return func(socket net.Conn) func(context.Context, *v3electionpb.LeaderKey) error {
 			conn := newGRPCConn(t, socket, buildTLSConfig(protocols...))
 			return func(ctx context.Context, leader *v3electionpb.LeaderKey) error {
-				if leader == nil {
-					_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("key")})
-					return err
-				}
 				return conn.Invoke(ctx, method, buildRequest(leader), new(pb.CompactionResponse))
 			}
 		}
@@ -151,10 +136,6 @@ func checkOrderOfCanceledChanges(t *testing.T, network string) {
 			dial := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 			client := &http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: buildTLSConfig(), ForceAttemptHTTP2: true}}
 			return func(ctx context.Context, leader *v3electionpb.LeaderKey) error {
-				if leader == nil {
-					_, err := postPut(ctx, client, proxy.GetURL("/v3/kv/range"), "key", "")
-					return err
-				}
 				_, err := postPut(ctx, client, proxy.GetURL("/v3/kv/put"), string(leader.Key), "")
 				return err
 			}
@@ -162,19 +143,14 @@ func checkOrderOfCanceledChanges(t *testing.T, network string) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx, socket := newContext(t), dialHeldConn(t, network, address)
-			kv := pb.NewKVClient(newGRPCConn(t, dialHeldConn(t, network, address), buildTLSConfig("h2")))
+			ctx, socket := newContext(t), dialHeldConn(t, "unix", address)
+			kv := pb.NewKVClient(newGRPCConn(t, dialHeldConn(t, "unix", address), buildTLSConfig("h2")))
 			leaseID := testutil.RequireResult(other.Grant(ctx, 600))(t).ID
 			campaign := func(name string) *v3electionpb.LeaderKey {
 				return testutil.RequireResult(v3electionpb.NewElectionClient(other.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: int64(leaseID)}))(t).Leader
 			}
 			sendChange, leader := newSender(socket), campaign(name)
-			// On a busy machine, the PINGs of an earlier change would make a TCP connection count as slow.
-			var firstLeader *v3electionpb.LeaderKey
-			if network == "unix" {
-				firstLeader = campaign("first-" + name)
-			}
-			testutil.RequireNoError(t, sendChange(ctx, firstLeader))
+			testutil.RequireNoError(t, sendChange(ctx, campaign("first-"+name)))
 			waitForTransmission()
 			socket.sendOutput(0, true)
 			changeCtx, cancelChange := context.WithCancel(ctx)

@@ -26,7 +26,7 @@ const (
 	maxSmallCost = 8
 	// maxLargeCost bounds one client's large requests in flight. It is twice what a replica commits at once, so more would only delay others.
 	maxLargeCost = 4 << 10
-	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most, apart from its exemptCost.
+	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
 	maxClientCost = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
 	overloadTimeout = 30 * time.Millisecond
@@ -45,8 +45,6 @@ type Request[Owner any] struct {
 	Class        Class
 	// Deadline is 0 if the client has none.
 	Deadline time.Duration
-	// IsHeld makes the request and its client's later ones wait until ReleaseHold. Meanwhile it counts only as memory, and no Take method returns it.
-	IsHeld bool
 
 	client *client[Owner]
 	// time is that of the arrival while the request waits, and then that of its start.
@@ -61,14 +59,10 @@ type client[Owner any] struct {
 	weight                    int
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
-	// exemptCost is the part of waitingCost that holds of requests with a Cost above 1 have caused, instead of the client's own excess. It is at most maxClientCost.
-	exemptCost int
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
 	finishTag         float64
 	isReady, isListed bool
 }
-
-func (c *client[Owner]) hasEligibleRequest() bool { return len(c.waiting) > 0 && !c.waiting[0].IsHeld }
 
 func (c *client[Owner]) getNextCost() int {
 	if len(c.waiting) == 0 {
@@ -86,13 +80,11 @@ type Queue[Owner any] struct {
 	// maxWaitingCost bounds the memory, also in an outage.
 	maxWaitingCost                           int
 	inflightCount, inflightCost, waitingCost int
-	// heldCost is part of waitingCost.
-	heldCost     int
-	clientWeight int
-	virtualTime  float64
+	clientWeight                             int
+	virtualTime                              float64
 	// clients has those with a waiting or unanswered request.
 	clients map[uint64]*client[Owner]
-	// A client with an eligible request is in listed. It is also in ready, unless it waits for a response of its own.
+	// A client with waiting requests is in listed. It is also in ready, unless it waits for a response of its own.
 	ready         clientHeap[Owner]
 	listed, spare []*client[Owner]
 	sweepTime     time.Duration
@@ -132,49 +124,34 @@ const (
 func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict {
 	c := q.acquireClient(r)
 	r.client, r.time = c, now
-	if !r.IsHeld {
-		q.recordArrival(now, r)
-	}
+	q.detector.recordArrival(now, r.Cost, q.inflightCost+q.waitingCost == 0)
 	q.window.updateSize(now, q.HasBacklog(), q.detector.isOverloaded())
-	if !r.IsHeld && len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
+	if len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
 		q.startRequest(now, r)
 		return Started
 	}
-	if waitingCost := c.waitingCost + r.Cost; (waitingCost-c.exemptCost > maxClientCost && r.Class != ClassEssential) ||
+	if waitingCost := c.waitingCost + r.Cost; (waitingCost > maxClientCost && r.Class != ClassEssential) ||
 		!budget.IsWithinShare(waitingCost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
 		q.releaseIdleClient(c)
 		return Refused
 	}
 	c.waiting = append(c.waiting, r)
 	c.waitingCost += r.Cost
-	if q.waitingCost += r.Cost; r.IsHeld {
-		if q.heldCost += r.Cost; r.Cost > 1 {
-			c.exemptCost = min(c.exemptCost+r.Cost, maxClientCost)
-		}
+	q.waitingCost += r.Cost
+	if !c.isListed {
+		c.isListed, q.listed = true, append(q.listed, c)
 	}
-	if q.markListed(c); len(c.waiting) == 1 {
+	if len(c.waiting) == 1 {
 		q.markReady(c)
 	}
 	return Waiting
 }
 
-// ReleaseHold clears IsHeld of a waiting request, which counts as its arrival.
-func (q *Queue[Owner]) ReleaseHold(now time.Duration, r *Request[Owner]) {
-	q.recordArrival(now, r)
-	r.IsHeld, r.time, q.heldCost = false, now, q.heldCost-r.Cost
-	q.markListed(r.client)
-	q.markReady(r.client)
-}
-
-func (q *Queue[Owner]) recordArrival(now time.Duration, r *Request[Owner]) {
-	q.detector.recordArrival(now, r.Cost, q.inflightCost+q.waitingCost == q.heldCost)
-}
-
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
 	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight, q.detector.hasExcess())
-	q.window.usualRate.recordResponse(now, r.Cost, q.waitingCost > q.heldCost || q.window.previousLatency > q.window.baseLatency+unitDelay)
-	q.detector.recordResponse(now, r.Cost, q.waitingCost-q.heldCost, &q.window.usualRate)
+	q.window.usualRate.recordResponse(now, r.Cost, q.waitingCost > 0 || q.window.previousLatency > q.window.baseLatency+unitDelay)
+	q.detector.recordResponse(now, r.Cost, q.waitingCost, &q.window.usualRate)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)
 	}
@@ -224,8 +201,8 @@ func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
 func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 	for q.window.updateSize(now, q.HasBacklog(), q.detector.isOverloaded()); len(q.ready) > 0; {
 		c := q.ready[0]
-		canStart := c.hasEligibleRequest() && q.canStart(c.waiting[0])
-		if !canStart && c.hasEligibleRequest() && c.inflightCost == 0 {
+		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
+		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {
 			return nil
 		}
 		heap.Pop(&q.ready)
@@ -234,7 +211,7 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 			q.releaseIdleClient(c)
 			continue
 		}
-		for len(c.waiting) > 1 && !c.waiting[1].IsHeld && q.hasResponse && q.isTooLate(now, c.waiting[0]) {
+		for len(c.waiting) > 1 && q.hasResponse && q.isTooLate(now, c.waiting[0]) {
 			q.refused = append(q.refused, q.removeWaiting(c, false))
 		}
 		q.virtualTime += float64(c.getNextCost()) / float64(len(q.ready)+1)
@@ -272,10 +249,10 @@ func (q *Queue[Owner]) TakeAll() []*Request[Owner] {
 // takeMatching returns each client's oldest requests while they match.
 func (q *Queue[Owner]) takeMatching(isMatch func(*Request[Owner]) bool) (taken []*Request[Owner]) {
 	q.listed = slices.DeleteFunc(q.listed, func(c *client[Owner]) bool {
-		for c.hasEligibleRequest() && isMatch(c.waiting[0]) {
+		for len(c.waiting) > 0 && isMatch(c.waiting[0]) {
 			taken = append(taken, q.removeWaiting(c, false))
 		}
-		c.isListed = c.hasEligibleRequest()
+		c.isListed = len(c.waiting) > 0
 		q.releaseIdleClient(c)
 		return !c.isListed
 	})
@@ -289,19 +266,12 @@ func (q *Queue[Owner]) removeWaiting(c *client[Owner], isNewest bool) (r *Reques
 		r, c.waiting[0], c.waiting = c.waiting[0], nil, c.waiting[1:]
 	}
 	c.waitingCost -= r.Cost
-	c.exemptCost = min(c.exemptCost, c.waitingCost)
 	q.waitingCost -= r.Cost
 	return r
 }
 
-func (q *Queue[Owner]) markListed(c *client[Owner]) {
-	if !c.isListed && c.hasEligibleRequest() {
-		c.isListed, q.listed = true, append(q.listed, c)
-	}
-}
-
 func (q *Queue[Owner]) markReady(c *client[Owner]) {
-	if !c.isReady && c.hasEligibleRequest() {
+	if !c.isReady && len(c.waiting) > 0 {
 		c.isReady, c.finishTag = true, max(c.finishTag, q.virtualTime)+float64(c.getNextCost())
 		heap.Push(&q.ready, c)
 	}
@@ -324,7 +294,7 @@ func (q *Queue[Owner]) acquireClient(r *Request[Owner]) *client[Owner] {
 }
 
 func (q *Queue[Owner]) releaseIdleClient(c *client[Owner]) {
-	if c.inflightCost == 0 && len(c.waiting) == 0 && !c.isListed && !c.isReady {
+	if c.inflightCost == 0 && !c.isListed && !c.isReady {
 		delete(q.clients, c.id)
 		q.clientWeight, q.spare = q.clientWeight-c.weight, append(q.spare, c)
 	}

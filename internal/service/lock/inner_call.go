@@ -59,6 +59,3 @@ func (c *innerWrite) GetRemainingTime() (time.Duration, bool) { return rpc.GetRe
 func (c *innerWrite) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
 	return rpc.ConfirmClient(flushQueue, c.client, task, skipsPing)
 }
-
-// GetPinger implements rpc.GetPinger.
-func (c *innerWrite) GetPinger() *rpc.Pinger { return rpc.GetPinger(c.client) }

@@ -54,13 +54,6 @@ func (c *confirmedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flush
 	return rpc.ConfirmClient(flushQueue, c.call, task, skipsPing)
 }
 
-// GetPinger implements rpc.GetPinger.
-func (c *confirmedCall) GetPinger() *rpc.Pinger {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return rpc.GetPinger(c.call)
-}
-
 func (c *confirmedCall) completeCall(response []byte, err error) {
 	c.mutex.Lock()
 	call := c.call

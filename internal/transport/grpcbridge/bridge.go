@@ -222,6 +222,9 @@ func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher
 	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task, skipsPing)
 }
 
+// GetContext implements rpc.NotifyClientWait.
+func (c *bridgedCall) GetContext() context.Context { return c.ctx }
+
 // IgnoresCancellation implements rpc.IgnoresCancellation.
 func (c *bridgedCall) IgnoresCancellation() bool { return c.ctx.Done() == nil }
 

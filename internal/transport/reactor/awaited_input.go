@@ -1,16 +1,19 @@
 package reactor
 
-import (
-	"errors"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // inputWaiter is a call of DeferUntilRead.
 type inputWaiter struct {
 	tasks []Flusher
 	// remainingBytes bounds the wait for a socket that never drains.
 	remainingBytes int
+}
+
+// IsDrained reports whether the handler has received all input that has arrived, which must not have ended.
+// It makes one system call. It returns false unless flushQueue belongs to the socket's poller.
+func (s *Socket) IsDrained(flushQueue *FlushQueue) bool {
+	return flushQueue.poller == s.poller && s.isRegistered && s.poller.slots[s.slotIndex].readyEvents == 0 &&
+		!pollDescriptor(uintptr(s.descriptor), readEvents)
 }
 
 // DeferUntilRead defers tasks once the handler has received the input, or the end of it, that the kernel holds now.
@@ -27,7 +30,7 @@ func (s *Socket) DeferUntilRead(flushQueue *FlushQueue, tasks []Flusher) {
 
 // releaseInputWaiters follows the handling of a read. After a hang-up they wait for Unregister.
 func (s *Socket) releaseInputWaiters(flushQueue *FlushQueue, readBytes int, isDrained bool) {
-	if s.hasHungUp() {
+	if pollDescriptor(uintptr(s.descriptor), unix.POLLRDHUP) {
 		return
 	}
 	var remaining []inputWaiter
@@ -49,13 +52,4 @@ func (s *Socket) postInputWaiters() {
 		}
 	}
 	s.inputWaiters = nil
-}
-
-func (s *Socket) hasHungUp() bool {
-	for {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLRDHUP}}, 0)
-		if !errors.Is(err, unix.EINTR) {
-			return readyCount > 0
-		}
-	}
 }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"slices"
-	"time"
 
 	h2 "golang.org/x/net/http2"
 
@@ -20,9 +19,10 @@ const (
 
 // Confirmer is a call whose transport can find out whether its client still waits for it.
 type Confirmer interface {
-	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
-	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
-	// It covers only the input that has arrived if skipsPing, or on a TCP connection that is slow according to ackLatency.
+	// ConfirmClient defers task once the connection has ended, or has delivered all that the client had queued by now.
+	// If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
+	// Over TCP, or if skipsPing, it covers only the input that has arrived.
+	// It returns false, and drops task, if a wait would reveal nothing more than IsAbandoned does now.
 	ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool)
 }
 
@@ -66,23 +66,13 @@ type confirmations struct {
 	pending []confirmation
 	// unread holds the tasks that wait for the poller instead of a PING.
 	unread []Flusher
-	// unmeasured holds the tasks that wait for isMeasured.
-	unmeasured []Flusher
-	isMeasured bool
-	// streamEndTime is when the last open stream ended while a PING was outstanding.
-	streamEndTime time.Duration
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
-	ackCount      uint64
-	firstPingTime time.Duration
-	// latency gets no ACK of a Unix socket, which is therefore never slow.
-	latency ackLatency
+	ackCount uint64
 }
 
 type confirmation struct {
 	task             Flusher
 	requiredAckCount uint64
-	// maySkipPing moves task to unread if the connection becomes slow, so that no later confirmation precedes it.
-	maySkipPing bool
 }
 
 // ConfirmClient implements Confirmer.
@@ -90,43 +80,36 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing b
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.isRemoved {
+	isUnixSocket := c.remoteHost == ""
+	switch {
+	case s.isRemoved:
 		return false
-	}
-	isSlow := c.confirmations.latency.isSlow(flushQueue.GetPollTime())
-	if isSlow || skipsPing {
-		c.awaitInputLocked(task)
-	} else {
-		c.addConfirmationLocked(flushQueue, confirmation{task: task, maySkipPing: true})
-	}
-	if isSlow {
-		c.measureLatencyLocked(flushQueue)
+	case isUnixSocket && !skipsPing:
+		c.awaitPingsLocked(flushQueue, task)
+	case !isUnixSocket && c.socket.IsDrained(flushQueue):
+		return false
+	default:
+		c.confirmations.unread = append(c.confirmations.unread, task)
+		c.notifyPollerLocked()
 	}
 	return true
 }
 
-func (c *connection) awaitInputLocked(task Flusher) {
-	c.confirmations.unread = append(c.confirmations.unread, task)
-	c.notifyPollerLocked()
-}
-
-// addConfirmationLocked sets added.requiredAckCount.
-func (c *connection) addConfirmationLocked(flushQueue *FlushQueue, added confirmation) {
+// awaitPingsLocked defers task once the client has answered confirmationPingCount PINGs that are not sent yet.
+func (c *connection) awaitPingsLocked(flushQueue *FlushQueue, task Flusher) {
 	if len(c.confirmations.pending) >= maxPendingConfirmations {
 		c.requestCloseLocked(errKeepaliveTimeout)
 	}
-	added.requiredAckCount = c.confirmations.ackCount + confirmationPingCount
+	added := confirmation{task: task, requiredAckCount: c.confirmations.ackCount + confirmationPingCount}
 	if len(c.confirmations.pending) > 0 {
 		added.requiredAckCount++
 	} else {
-		c.confirmations.latency.startSeries()
 		c.sendConfirmationPingLocked(flushQueue)
 	}
 	c.confirmations.pending = append(c.confirmations.pending, added)
 }
 
 func (c *connection) sendConfirmationPingLocked(flushQueue *FlushQueue) {
-	c.confirmations.latency.pingTime = flushQueue.ReadClock()
 	c.output.AppendPing(0, confirmationPayload)
 	c.scheduleFlushLocked(flushQueue)
 }
@@ -141,42 +124,13 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	if len(c.confirmations.pending) == 0 {
 		return false
 	}
-	if c.confirmations.ackCount++; c.confirmations.ackCount == 1 {
-		c.confirmations.firstPingTime = c.confirmations.latency.pingTime
-	}
+	c.confirmations.ackCount++
 	// After the last call of a draining connection, its socket is shut down.
 	c.confirmations.releaseTasks(flushQueue, c.isDraining && c.streams.Count == 0)
-	if isTCP := c.remoteHost != ""; isTCP {
-		c.recordAckLatencyLocked(flushQueue)
-	}
 	if len(c.confirmations.pending) > 0 {
 		c.sendConfirmationPingLocked(flushQueue)
 	}
 	return true
-}
-
-func (c *connection) recordAckLatencyLocked(flushQueue *FlushQueue) {
-	now, latency := flushQueue.GetPollTime(), &c.confirmations.latency
-	// Some libraries read their socket only during a call, so an ACK is late only if a call has waited for it.
-	wasIdle := c.streams.Count == 0 && c.confirmations.streamEndTime-latency.pingTime <= maxAckLatency
-	isMeasurementLate := now-c.confirmations.firstPingTime > maxMeasurementDuration
-	if wasIdle || (c.confirmations.ackCount == ackVerdictCount && !isMeasurementLate) {
-		latency.lateCount = 0
-	}
-	if latency.recordAck(now); latency.isSlow(now) {
-		c.skipPendingPingsLocked()
-	} else if c.confirmations.ackCount == 1 && isMeasurementLate {
-		flushQueue.RunAfter(maxMeasurementDuration, c.handleSecondAckTimeout)
-	}
-}
-
-func (c *connection) skipPendingPingsLocked() {
-	c.confirmations.pending = slices.DeleteFunc(c.confirmations.pending, func(pending confirmation) bool {
-		if pending.maySkipPing {
-			c.awaitInputLocked(pending.task)
-		}
-		return pending.maySkipPing
-	})
 }
 
 // releaseTasks defers those that are due, or all of them if haveCallsEnded.
@@ -185,7 +139,5 @@ func (c *confirmations) releaseTasks(flushQueue *FlushQueue, haveCallsEnded bool
 	for ; count < len(c.pending) && (haveCallsEnded || c.pending[count].requiredAckCount <= c.ackCount); count++ {
 		flushQueue.Defer(c.pending[count].task)
 	}
-	if c.pending = slices.Delete(c.pending, 0, count); haveCallsEnded || c.ackCount == ackVerdictCount {
-		c.finishMeasurement(flushQueue)
-	}
+	c.pending = slices.Delete(c.pending, 0, count)
 }

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"net"
+	"path/filepath"
 	"testing"
 
 	h2 "golang.org/x/net/http2"
@@ -12,8 +13,14 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
+func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) { checkTCPConfirmation(t, false) }
+
+func TestConfirmationOverTCPInFlushFollowsInputThatHasArrived(t *testing.T) {
+	checkTCPConfirmation(t, true)
+}
+
 // The handler blocks its poller while the client gives up, as a pause of the process would.
-func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
+func checkTCPConfirmation(t *testing.T, isDeferred bool) {
 	t.Parallel()
 	for name, actions := range map[string]struct {
 		abandonCall func(*rawPeer)
@@ -30,8 +37,15 @@ func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
 				results <- call.IsAbandoned()
 				call.Reply(flushQueue, nil)
 			})
-			if !ConfirmClient(flushQueue, call, finishCall, true) {
-				finishCall(flushQueue)
+			confirmCall := FlusherFunc(func(flushQueue *FlushQueue) {
+				if !ConfirmClient(flushQueue, call, finishCall, false) {
+					finishCall(flushQueue)
+				}
+			})
+			if isDeferred {
+				flushQueue.Defer(confirmCall)
+			} else {
+				confirmCall(flushQueue)
 			}
 		})
 		peer := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{}).dialRaw(t)
@@ -48,8 +62,8 @@ func TestHandoverIgnoresAckOfEarlierPing(t *testing.T) {
 	t.Parallel()
 	service := newTestService()
 	service.router.HandleUnary("/test/Confirm", replyDuringConfirmation)
-	server := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{})
-	peer := server.dialRaw(t)
+	server := serveTestService(t, service, listenOnUnixSocket(t), listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", server.address))
 	peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
 	answerPing := func(ping *h2.PingFrame) { testutil.RequireNoError(t, peer.framer.WritePing(true, ping.Data)) }
 	earlierPing := *readFrameOfType[*h2.PingFrame](peer)
@@ -71,7 +85,8 @@ func TestBlockedResponseEndsDuringConfirmation(t *testing.T) {
 	t.Parallel()
 	service := newTestService()
 	service.router.HandleUnary("/test/Confirm", replyDuringConfirmation)
-	peer := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{}).dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 1})
+	server := serveTestService(t, service, listenOnUnixSocket(t), listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", server.address), h2.Setting{ID: h2.SettingInitialWindowSize, Val: 1})
 	peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
 	readFrameOfType[*h2.DataFrame](peer)
 	testutil.RequireNoError(t, peer.framer.WriteWindowUpdate(1, 100))
@@ -81,4 +96,9 @@ func TestBlockedResponseEndsDuringConfirmation(t *testing.T) {
 func replyDuringConfirmation(flushQueue *FlushQueue, call Call, _ []byte) {
 	ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}), false)
 	call.Reply(flushQueue, nil)
+}
+
+// listenOnUnixSocket returns a listener whose connections are confirmed by PINGs.
+func listenOnUnixSocket(t *testing.T) net.Listener {
+	return testutil.RequireResult(net.Listen("unix", filepath.Join(testutil.MakeMemoryDirectory(t), "socket")))(t)
 }

@@ -20,7 +20,7 @@ func (server *Server) AnnounceHandover() (hasReachedClients func() bool) {
 		if !c.isDraining {
 			c.output.AppendGoAway(http2.MaxStreamID, h2.ErrCodeNo, "")
 			pendingCount.Add(1)
-			c.addConfirmationLocked(&flushQueue, confirmation{task: FlusherFunc(func(*FlushQueue) { pendingCount.Add(-1) })})
+			c.awaitPingsLocked(&flushQueue, FlusherFunc(func(*FlushQueue) { pendingCount.Add(-1) }))
 			c.scheduleFlushLocked(&flushQueue)
 		}
 	})

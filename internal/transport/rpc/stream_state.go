@@ -6,7 +6,6 @@ import (
 
 	h2 "golang.org/x/net/http2"
 
-	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
 )
@@ -114,9 +113,6 @@ func (c *connection) addStreamLocked(s *stream) {
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	c.streams.RemoveStream(s.id)
 	c.releaseStreamLocked()
-	if c.streams.Count == 0 && len(c.confirmations.pending) > 0 {
-		c.confirmations.streamEndTime = clock.ReadMonotonic()
-	}
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
 	if c.isDraining && !c.isClosed {
