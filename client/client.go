@@ -69,6 +69,10 @@ type Config struct {
 	TTL time.Duration
 	// Owner identifies this process in `quorate locks`. The default is the host name and the process ID.
 	Owner string
+	// ReleasesAtExit binds every lease to this process, as Session.BindToProcesses does, so its locks pass on as soon
+	// as it exits or is killed. It is off by default, because child processes may still work then. Turn it on if all
+	// work runs in this process (journal/release-at-exit.md).
+	ReleasesAtExit bool
 }
 
 // Client is safe for concurrent use.
@@ -76,12 +80,13 @@ type Client struct {
 	// KV retries a read until its context ends, and a write only if it was certainly not applied.
 	clientv3.KV
 
-	connection   *connection
-	rawKV        etcdserverpb.KVClient
-	coordination coordinationpb.CoordinationClient
-	renewer      renewer
-	ttlSeconds   int64
-	owner        string
+	connection     *connection
+	rawKV          etcdserverpb.KVClient
+	coordination   coordinationpb.CoordinationClient
+	renewer        renewer
+	ttlSeconds     int64
+	owner          string
+	releasesAtExit bool
 	// deadlineChecks starts enforceDeadlines with the first session.
 	deadlineChecks sync.Once
 	// waiterProbes limits the probes of the main connection to those that one lease causes.
@@ -118,6 +123,7 @@ func New(config Config) (*Client, error) {
 		coordination: coordinationpb.NewCoordinationClient(connection),
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
+	c.releasesAtExit = config.ReleasesAtExit
 	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)
 	return c, nil

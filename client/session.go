@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,20 @@ type Session struct {
 
 // NewSession grants a lease of Config.TTL. ctx limits only this call.
 func (c *Client) NewSession(ctx context.Context) (*Session, error) {
+	s, err := c.grantSession(ctx)
+	if err != nil || !c.releasesAtExit {
+		return s, err
+	}
+	if err := s.BindToProcesses(ctx, os.Getpid()); err != nil {
+		// The lease has no keys, so nobody waits for its revocation.
+		s.endSession(ErrClosed)
+		s.release()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (c *Client) grantSession(ctx context.Context) (*Session, error) {
 	s := &Session{client: c, locks: map[*Lock]struct{}{}, epochSlot: semaphore.NewWeighted(1)}
 	s.epoch.Store(1)
 	// The lease of an unanswered attempt has no keys, and expires.

@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
 | [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
+| [release-at-exit](release-at-exit.md) | The job of a killed worker waited a whole TTL |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
 | [lock-watch-refusal](lock-watch-refusal.md) | A waiting `Lock` reported every refused watch as a missing permission |

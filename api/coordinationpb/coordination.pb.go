@@ -179,7 +179,7 @@ const (
 	// FailedPrecondition: the client has seen a revision that this cluster lacks, so the cluster's data was rolled back.
 	Failure_REASON_HISTORY_ROLLED_BACK Failure_Reason = 11
 	// FailedPrecondition: the name is in use with another capacity or participant count, or as another kind of
-	// primitive, or the lease's contender has another weight.
+	// primitive, or the lease's contender has another weight, or the lease is bound to other processes.
 	Failure_REASON_DEFINITION_MISMATCH Failure_Reason = 12
 	// FailedPrecondition: repeat AcquireAny with names.
 	Failure_REASON_UNKNOWN_NAME_SET Failure_Reason = 13
@@ -191,6 +191,8 @@ const (
 	Failure_REASON_GENERATION_AHEAD Failure_Reason = 16
 	// FailedPrecondition: the counter's value is not a decimal 64-bit integer, or the sum would not be one.
 	Failure_REASON_INVALID_COUNTER Failure_Reason = 17
+	// FailedPrecondition: the server of BindLease cannot watch one of the processes.
+	Failure_REASON_PROCESS_NOT_VISIBLE Failure_Reason = 18
 )
 
 // Enum value maps for Failure_Reason.
@@ -214,6 +216,7 @@ var (
 		15: "REASON_FENCE_FAILED",
 		16: "REASON_GENERATION_AHEAD",
 		17: "REASON_INVALID_COUNTER",
+		18: "REASON_PROCESS_NOT_VISIBLE",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":           0,
@@ -234,6 +237,7 @@ var (
 		"REASON_FENCE_FAILED":          15,
 		"REASON_GENERATION_AHEAD":      16,
 		"REASON_INVALID_COUNTER":       17,
+		"REASON_PROCESS_NOT_VISIBLE":   18,
 	}
 )
 
@@ -261,7 +265,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{43, 0}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // ResponseHeader has the encoding of etcd's header.
@@ -1852,6 +1856,150 @@ func (x *RaiseEpochResponse) GetEpoch() uint64 {
 	return 0
 }
 
+// Process is the caller, an ancestor of it or a child of it.
+type Process struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID in the caller's PID namespace.
+	Id int32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Field 22 of /proc/<id>/stat.
+	StartTicks    uint64 `protobuf:"varint,2,opt,name=start_ticks,json=startTicks,proto3" json:"start_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Process) GetId() int32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Process) GetStartTicks() uint64 {
+	if x != nil {
+		return x.StartTicks
+	}
+	return 0
+}
+
+type BindLeaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease int64                  `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// At most 4. Together they must outlive all work that depends on the lease.
+	Processes     []*Process `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BindLeaseRequest) Reset() {
+	*x = BindLeaseRequest{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BindLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BindLeaseRequest) ProtoMessage() {}
+
+func (x *BindLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BindLeaseRequest.ProtoReflect.Descriptor instead.
+func (*BindLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BindLeaseRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *BindLeaseRequest) GetProcesses() []*Process {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+type BindLeaseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BindLeaseResponse) Reset() {
+	*x = BindLeaseResponse{}
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BindLeaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BindLeaseResponse) ProtoMessage() {}
+
+func (x *BindLeaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BindLeaseResponse.ProtoReflect.Descriptor instead.
+func (*BindLeaseResponse) Descriptor() ([]byte, []int) {
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{26}
+}
+
 // Set name, lease or both.
 type ListContendersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1870,7 +2018,7 @@ type ListContendersRequest struct {
 
 func (x *ListContendersRequest) Reset() {
 	*x = ListContendersRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2030,7 @@ func (x *ListContendersRequest) String() string {
 func (*ListContendersRequest) ProtoMessage() {}
 
 func (x *ListContendersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[24]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2043,7 @@ func (x *ListContendersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendersRequest.ProtoReflect.Descriptor instead.
 func (*ListContendersRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{24}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListContendersRequest) GetName() []byte {
@@ -1945,7 +2093,7 @@ type ListContendersResponse struct {
 
 func (x *ListContendersResponse) Reset() {
 	*x = ListContendersResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2105,7 @@ func (x *ListContendersResponse) String() string {
 func (*ListContendersResponse) ProtoMessage() {}
 
 func (x *ListContendersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[25]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2118,7 @@ func (x *ListContendersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendersResponse.ProtoReflect.Descriptor instead.
 func (*ListContendersResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{25}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListContendersResponse) GetHeader() *ResponseHeader {
@@ -2007,7 +2155,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2167,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[26]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2180,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{26}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Item) GetId() []byte {
@@ -2075,7 +2223,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2235,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[27]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2248,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{27}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitRequest) GetName() []byte {
@@ -2149,7 +2297,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2309,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[28]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2322,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{28}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitResponse) GetHeader() *ResponseHeader {
@@ -2207,7 +2355,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2367,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[29]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2380,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{29}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Job) GetItem() *Item {
@@ -2279,7 +2427,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2439,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[30]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2452,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{30}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClaimRequest) GetName() []byte {
@@ -2362,7 +2510,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2522,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[31]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2535,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{31}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClaimResponse) GetHeader() *ResponseHeader {
@@ -2425,7 +2573,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2585,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[32]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2598,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Operation) GetRequest() isOperation_Request {
@@ -2505,7 +2653,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2665,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[33]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2678,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{33}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Fence) GetKey() []byte {
@@ -2567,7 +2715,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2727,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[34]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2740,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{34}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CompleteRequest) GetKey() []byte {
@@ -2663,7 +2811,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2823,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[35]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2836,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{35}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CompleteResponse) GetHeader() *ResponseHeader {
@@ -2725,7 +2873,7 @@ type ListQueuesRequest struct {
 
 func (x *ListQueuesRequest) Reset() {
 	*x = ListQueuesRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2885,7 @@ func (x *ListQueuesRequest) String() string {
 func (*ListQueuesRequest) ProtoMessage() {}
 
 func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[36]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2898,7 @@ func (x *ListQueuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesRequest.ProtoReflect.Descriptor instead.
 func (*ListQueuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{36}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListQueuesRequest) GetPrefix() []byte {
@@ -2787,7 +2935,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2947,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[37]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2960,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{37}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QueueStatus) GetName() []byte {
@@ -2854,7 +3002,7 @@ type ListQueuesResponse struct {
 
 func (x *ListQueuesResponse) Reset() {
 	*x = ListQueuesResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3014,7 @@ func (x *ListQueuesResponse) String() string {
 func (*ListQueuesResponse) ProtoMessage() {}
 
 func (x *ListQueuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[38]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3027,7 @@ func (x *ListQueuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResponse.ProtoReflect.Descriptor instead.
 func (*ListQueuesResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{38}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListQueuesResponse) GetHeader() *ResponseHeader {
@@ -2917,7 +3065,7 @@ type ArriveRequest struct {
 
 func (x *ArriveRequest) Reset() {
 	*x = ArriveRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3077,7 @@ func (x *ArriveRequest) String() string {
 func (*ArriveRequest) ProtoMessage() {}
 
 func (x *ArriveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[39]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3090,7 @@ func (x *ArriveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArriveRequest.ProtoReflect.Descriptor instead.
 func (*ArriveRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{39}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ArriveRequest) GetName() []byte {
@@ -2985,7 +3133,7 @@ type ArriveResponse struct {
 
 func (x *ArriveResponse) Reset() {
 	*x = ArriveResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3145,7 @@ func (x *ArriveResponse) String() string {
 func (*ArriveResponse) ProtoMessage() {}
 
 func (x *ArriveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[40]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3158,7 @@ func (x *ArriveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArriveResponse.ProtoReflect.Descriptor instead.
 func (*ArriveResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{40}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ArriveResponse) GetHeader() *ResponseHeader {
@@ -3045,7 +3193,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3205,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[41]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3218,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{41}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddRequest) GetKey() []byte {
@@ -3098,7 +3246,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3258,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[42]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3271,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{42}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AddResponse) GetHeader() *ResponseHeader {
@@ -3152,7 +3300,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3312,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[43]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3325,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{43}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -3212,7 +3360,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3372,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[44]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3385,7 @@ func (x *Operation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
 func (*Operation_Put) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Operation_Put) GetKey() []byte {
@@ -3271,7 +3419,7 @@ type Operation_DeleteRange struct {
 
 func (x *Operation_DeleteRange) Reset() {
 	*x = Operation_DeleteRange{}
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3431,7 @@ func (x *Operation_DeleteRange) String() string {
 func (*Operation_DeleteRange) ProtoMessage() {}
 
 func (x *Operation_DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_coordinationpb_coordination_proto_msgTypes[45]
+	mi := &file_api_coordinationpb_coordination_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3444,7 @@ func (x *Operation_DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_DeleteRange.ProtoReflect.Descriptor instead.
 func (*Operation_DeleteRange) Descriptor() ([]byte, []int) {
-	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{32, 1}
+	return file_api_coordinationpb_coordination_proto_rawDescGZIP(), []int{35, 1}
 }
 
 func (x *Operation_DeleteRange) GetKey() []byte {
@@ -3436,7 +3584,15 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"^\n" +
 	"\x12RaiseEpochResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x97\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\":\n" +
+	"\aProcess\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x1f\n" +
+	"\vstart_ticks\x18\x02 \x01(\x04R\n" +
+	"startTicks\"[\n" +
+	"\x10BindLeaseRequest\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x03R\x05lease\x121\n" +
+	"\tprocesses\x18\x02 \x03(\v2\x13.quorate.v1.ProcessR\tprocesses\"\x13\n" +
+	"\x11BindLeaseResponse\"\x97\x01\n" +
 	"\x15ListContendersRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
@@ -3543,11 +3699,11 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\"W\n" +
 	"\vAddResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value\"\x88\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value\"\xa8\x05\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.quorate.v1.Failure.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
-	"\x18retry_delay_milliseconds\x18\x03 \x01(\x03R\x16retryDelayMilliseconds\"\xf8\x03\n" +
+	"\x18retry_delay_milliseconds\x18\x03 \x01(\x03R\x16retryDelayMilliseconds\"\x98\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREASON_UPGRADE_NOT_FINALIZED\x10\x01\x12\x16\n" +
@@ -3567,7 +3723,8 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x14REASON_LIMIT_REACHED\x10\x0e\x12\x17\n" +
 	"\x13REASON_FENCE_FAILED\x10\x0f\x12\x1b\n" +
 	"\x17REASON_GENERATION_AHEAD\x10\x10\x12\x1a\n" +
-	"\x16REASON_INVALID_COUNTER\x10\x11*\x87\x01\n" +
+	"\x16REASON_INVALID_COUNTER\x10\x11\x12\x1e\n" +
+	"\x1aREASON_PROCESS_NOT_VISIBLE\x10\x12*\x87\x01\n" +
 	"\x0eContenderState\x12\x1f\n" +
 	"\x1bCONTENDER_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CONTENDER_STATE_WAITING\x10\x01\x12\x1b\n" +
@@ -3580,7 +3737,7 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x19CONTENDER_FORM_CLIENT_KEY\x10\x03\x12\x1b\n" +
 	"\x17CONTENDER_FORM_TRY_LOCK\x10\x04\x12\x19\n" +
 	"\x15CONTENDER_FORM_WORKER\x10\x05\x12\x1d\n" +
-	"\x19CONTENDER_FORM_ANY_WAITER\x10\x062\xa7\t\n" +
+	"\x19CONTENDER_FORM_ANY_WAITER\x10\x062\xf1\t\n" +
 	"\fCoordination\x12B\n" +
 	"\aAcquire\x12\x1a.quorate.v1.AcquireRequest\x1a\x1b.quorate.v1.AcquireResponse\x12K\n" +
 	"\n" +
@@ -3594,7 +3751,8 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05Break\x12\x18.quorate.v1.BreakRequest\x1a\x19.quorate.v1.BreakResponse\x12<\n" +
 	"\x05Renew\x12\x18.quorate.v1.RenewRequest\x1a\x19.quorate.v1.RenewResponse\x12K\n" +
 	"\n" +
-	"RaiseEpoch\x12\x1d.quorate.v1.RaiseEpochRequest\x1a\x1e.quorate.v1.RaiseEpochResponse\x12W\n" +
+	"RaiseEpoch\x12\x1d.quorate.v1.RaiseEpochRequest\x1a\x1e.quorate.v1.RaiseEpochResponse\x12H\n" +
+	"\tBindLease\x12\x1c.quorate.v1.BindLeaseRequest\x1a\x1d.quorate.v1.BindLeaseResponse\x12W\n" +
 	"\x0eListContenders\x12!.quorate.v1.ListContendersRequest\x1a\".quorate.v1.ListContendersResponse\x12?\n" +
 	"\x06Submit\x12\x19.quorate.v1.SubmitRequest\x1a\x1a.quorate.v1.SubmitResponse\x12<\n" +
 	"\x05Claim\x12\x18.quorate.v1.ClaimRequest\x1a\x19.quorate.v1.ClaimResponse\x12E\n" +
@@ -3617,7 +3775,7 @@ func file_api_coordinationpb_coordination_proto_rawDescGZIP() []byte {
 }
 
 var file_api_coordinationpb_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_coordinationpb_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_coordinationpb_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_coordinationpb_coordination_proto_goTypes = []any{
 	(ContenderState)(0),            // 0: quorate.v1.ContenderState
 	(ContenderForm)(0),             // 1: quorate.v1.ContenderForm
@@ -3646,28 +3804,31 @@ var file_api_coordinationpb_coordination_proto_goTypes = []any{
 	(*RenewResponse)(nil),          // 24: quorate.v1.RenewResponse
 	(*RaiseEpochRequest)(nil),      // 25: quorate.v1.RaiseEpochRequest
 	(*RaiseEpochResponse)(nil),     // 26: quorate.v1.RaiseEpochResponse
-	(*ListContendersRequest)(nil),  // 27: quorate.v1.ListContendersRequest
-	(*ListContendersResponse)(nil), // 28: quorate.v1.ListContendersResponse
-	(*Item)(nil),                   // 29: quorate.v1.Item
-	(*SubmitRequest)(nil),          // 30: quorate.v1.SubmitRequest
-	(*SubmitResponse)(nil),         // 31: quorate.v1.SubmitResponse
-	(*Job)(nil),                    // 32: quorate.v1.Job
-	(*ClaimRequest)(nil),           // 33: quorate.v1.ClaimRequest
-	(*ClaimResponse)(nil),          // 34: quorate.v1.ClaimResponse
-	(*Operation)(nil),              // 35: quorate.v1.Operation
-	(*Fence)(nil),                  // 36: quorate.v1.Fence
-	(*CompleteRequest)(nil),        // 37: quorate.v1.CompleteRequest
-	(*CompleteResponse)(nil),       // 38: quorate.v1.CompleteResponse
-	(*ListQueuesRequest)(nil),      // 39: quorate.v1.ListQueuesRequest
-	(*QueueStatus)(nil),            // 40: quorate.v1.QueueStatus
-	(*ListQueuesResponse)(nil),     // 41: quorate.v1.ListQueuesResponse
-	(*ArriveRequest)(nil),          // 42: quorate.v1.ArriveRequest
-	(*ArriveResponse)(nil),         // 43: quorate.v1.ArriveResponse
-	(*AddRequest)(nil),             // 44: quorate.v1.AddRequest
-	(*AddResponse)(nil),            // 45: quorate.v1.AddResponse
-	(*Failure)(nil),                // 46: quorate.v1.Failure
-	(*Operation_Put)(nil),          // 47: quorate.v1.Operation.Put
-	(*Operation_DeleteRange)(nil),  // 48: quorate.v1.Operation.DeleteRange
+	(*Process)(nil),                // 27: quorate.v1.Process
+	(*BindLeaseRequest)(nil),       // 28: quorate.v1.BindLeaseRequest
+	(*BindLeaseResponse)(nil),      // 29: quorate.v1.BindLeaseResponse
+	(*ListContendersRequest)(nil),  // 30: quorate.v1.ListContendersRequest
+	(*ListContendersResponse)(nil), // 31: quorate.v1.ListContendersResponse
+	(*Item)(nil),                   // 32: quorate.v1.Item
+	(*SubmitRequest)(nil),          // 33: quorate.v1.SubmitRequest
+	(*SubmitResponse)(nil),         // 34: quorate.v1.SubmitResponse
+	(*Job)(nil),                    // 35: quorate.v1.Job
+	(*ClaimRequest)(nil),           // 36: quorate.v1.ClaimRequest
+	(*ClaimResponse)(nil),          // 37: quorate.v1.ClaimResponse
+	(*Operation)(nil),              // 38: quorate.v1.Operation
+	(*Fence)(nil),                  // 39: quorate.v1.Fence
+	(*CompleteRequest)(nil),        // 40: quorate.v1.CompleteRequest
+	(*CompleteResponse)(nil),       // 41: quorate.v1.CompleteResponse
+	(*ListQueuesRequest)(nil),      // 42: quorate.v1.ListQueuesRequest
+	(*QueueStatus)(nil),            // 43: quorate.v1.QueueStatus
+	(*ListQueuesResponse)(nil),     // 44: quorate.v1.ListQueuesResponse
+	(*ArriveRequest)(nil),          // 45: quorate.v1.ArriveRequest
+	(*ArriveResponse)(nil),         // 46: quorate.v1.ArriveResponse
+	(*AddRequest)(nil),             // 47: quorate.v1.AddRequest
+	(*AddResponse)(nil),            // 48: quorate.v1.AddResponse
+	(*Failure)(nil),                // 49: quorate.v1.Failure
+	(*Operation_Put)(nil),          // 50: quorate.v1.Operation.Put
+	(*Operation_DeleteRange)(nil),  // 51: quorate.v1.Operation.DeleteRange
 }
 var file_api_coordinationpb_coordination_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Contender.state:type_name -> quorate.v1.ContenderState
@@ -3684,7 +3845,7 @@ var file_api_coordinationpb_coordination_proto_depIdxs = []int32{
 	4,  // 11: quorate.v1.AcquireAnyResponse.contender:type_name -> quorate.v1.Contender
 	4,  // 12: quorate.v1.AcquireAnyResponse.holder:type_name -> quorate.v1.Contender
 	3,  // 13: quorate.v1.WaitResponse.header:type_name -> quorate.v1.ResponseHeader
-	32, // 14: quorate.v1.WaitResponse.job:type_name -> quorate.v1.Job
+	35, // 14: quorate.v1.WaitResponse.job:type_name -> quorate.v1.Job
 	4,  // 15: quorate.v1.WaitResponse.holder:type_name -> quorate.v1.Contender
 	3,  // 16: quorate.v1.ReleaseResponse.header:type_name -> quorate.v1.ResponseHeader
 	0,  // 17: quorate.v1.ReleaseResponse.previous_state:type_name -> quorate.v1.ContenderState
@@ -3694,65 +3855,68 @@ var file_api_coordinationpb_coordination_proto_depIdxs = []int32{
 	4,  // 21: quorate.v1.BreakResponse.holder:type_name -> quorate.v1.Contender
 	3,  // 22: quorate.v1.RenewResponse.header:type_name -> quorate.v1.ResponseHeader
 	3,  // 23: quorate.v1.RaiseEpochResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 24: quorate.v1.ListContendersResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 25: quorate.v1.ListContendersResponse.contenders:type_name -> quorate.v1.Contender
-	29, // 26: quorate.v1.SubmitRequest.items:type_name -> quorate.v1.Item
-	3,  // 27: quorate.v1.SubmitResponse.header:type_name -> quorate.v1.ResponseHeader
-	29, // 28: quorate.v1.Job.item:type_name -> quorate.v1.Item
-	3,  // 29: quorate.v1.ClaimResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 30: quorate.v1.ClaimResponse.contender:type_name -> quorate.v1.Contender
-	32, // 31: quorate.v1.ClaimResponse.job:type_name -> quorate.v1.Job
-	47, // 32: quorate.v1.Operation.request_put:type_name -> quorate.v1.Operation.Put
-	48, // 33: quorate.v1.Operation.request_delete_range:type_name -> quorate.v1.Operation.DeleteRange
-	35, // 34: quorate.v1.CompleteRequest.operations:type_name -> quorate.v1.Operation
-	36, // 35: quorate.v1.CompleteRequest.fences:type_name -> quorate.v1.Fence
-	3,  // 36: quorate.v1.CompleteResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 37: quorate.v1.CompleteResponse.contender:type_name -> quorate.v1.Contender
-	32, // 38: quorate.v1.CompleteResponse.job:type_name -> quorate.v1.Job
-	3,  // 39: quorate.v1.ListQueuesResponse.header:type_name -> quorate.v1.ResponseHeader
-	40, // 40: quorate.v1.ListQueuesResponse.queues:type_name -> quorate.v1.QueueStatus
-	3,  // 41: quorate.v1.ArriveResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 42: quorate.v1.AddResponse.header:type_name -> quorate.v1.ResponseHeader
-	2,  // 43: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
-	6,  // 44: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
-	9,  // 45: quorate.v1.Coordination.AcquireAll:input_type -> quorate.v1.AcquireAllRequest
-	11, // 46: quorate.v1.Coordination.AcquireAny:input_type -> quorate.v1.AcquireAnyRequest
-	13, // 47: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
-	15, // 48: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
-	17, // 49: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
-	19, // 50: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
-	21, // 51: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
-	23, // 52: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
-	25, // 53: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
-	27, // 54: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
-	30, // 55: quorate.v1.Coordination.Submit:input_type -> quorate.v1.SubmitRequest
-	33, // 56: quorate.v1.Coordination.Claim:input_type -> quorate.v1.ClaimRequest
-	37, // 57: quorate.v1.Coordination.Complete:input_type -> quorate.v1.CompleteRequest
-	39, // 58: quorate.v1.Coordination.ListQueues:input_type -> quorate.v1.ListQueuesRequest
-	42, // 59: quorate.v1.Coordination.Arrive:input_type -> quorate.v1.ArriveRequest
-	44, // 60: quorate.v1.Coordination.Add:input_type -> quorate.v1.AddRequest
-	7,  // 61: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
-	10, // 62: quorate.v1.Coordination.AcquireAll:output_type -> quorate.v1.AcquireAllResponse
-	12, // 63: quorate.v1.Coordination.AcquireAny:output_type -> quorate.v1.AcquireAnyResponse
-	14, // 64: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
-	16, // 65: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
-	18, // 66: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
-	20, // 67: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
-	22, // 68: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
-	24, // 69: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
-	26, // 70: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
-	28, // 71: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
-	31, // 72: quorate.v1.Coordination.Submit:output_type -> quorate.v1.SubmitResponse
-	34, // 73: quorate.v1.Coordination.Claim:output_type -> quorate.v1.ClaimResponse
-	38, // 74: quorate.v1.Coordination.Complete:output_type -> quorate.v1.CompleteResponse
-	41, // 75: quorate.v1.Coordination.ListQueues:output_type -> quorate.v1.ListQueuesResponse
-	43, // 76: quorate.v1.Coordination.Arrive:output_type -> quorate.v1.ArriveResponse
-	45, // 77: quorate.v1.Coordination.Add:output_type -> quorate.v1.AddResponse
-	61, // [61:78] is the sub-list for method output_type
-	44, // [44:61] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	27, // 24: quorate.v1.BindLeaseRequest.processes:type_name -> quorate.v1.Process
+	3,  // 25: quorate.v1.ListContendersResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 26: quorate.v1.ListContendersResponse.contenders:type_name -> quorate.v1.Contender
+	32, // 27: quorate.v1.SubmitRequest.items:type_name -> quorate.v1.Item
+	3,  // 28: quorate.v1.SubmitResponse.header:type_name -> quorate.v1.ResponseHeader
+	32, // 29: quorate.v1.Job.item:type_name -> quorate.v1.Item
+	3,  // 30: quorate.v1.ClaimResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 31: quorate.v1.ClaimResponse.contender:type_name -> quorate.v1.Contender
+	35, // 32: quorate.v1.ClaimResponse.job:type_name -> quorate.v1.Job
+	50, // 33: quorate.v1.Operation.request_put:type_name -> quorate.v1.Operation.Put
+	51, // 34: quorate.v1.Operation.request_delete_range:type_name -> quorate.v1.Operation.DeleteRange
+	38, // 35: quorate.v1.CompleteRequest.operations:type_name -> quorate.v1.Operation
+	39, // 36: quorate.v1.CompleteRequest.fences:type_name -> quorate.v1.Fence
+	3,  // 37: quorate.v1.CompleteResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 38: quorate.v1.CompleteResponse.contender:type_name -> quorate.v1.Contender
+	35, // 39: quorate.v1.CompleteResponse.job:type_name -> quorate.v1.Job
+	3,  // 40: quorate.v1.ListQueuesResponse.header:type_name -> quorate.v1.ResponseHeader
+	43, // 41: quorate.v1.ListQueuesResponse.queues:type_name -> quorate.v1.QueueStatus
+	3,  // 42: quorate.v1.ArriveResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 43: quorate.v1.AddResponse.header:type_name -> quorate.v1.ResponseHeader
+	2,  // 44: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
+	6,  // 45: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
+	9,  // 46: quorate.v1.Coordination.AcquireAll:input_type -> quorate.v1.AcquireAllRequest
+	11, // 47: quorate.v1.Coordination.AcquireAny:input_type -> quorate.v1.AcquireAnyRequest
+	13, // 48: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
+	15, // 49: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
+	17, // 50: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
+	19, // 51: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
+	21, // 52: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
+	23, // 53: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
+	25, // 54: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
+	28, // 55: quorate.v1.Coordination.BindLease:input_type -> quorate.v1.BindLeaseRequest
+	30, // 56: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
+	33, // 57: quorate.v1.Coordination.Submit:input_type -> quorate.v1.SubmitRequest
+	36, // 58: quorate.v1.Coordination.Claim:input_type -> quorate.v1.ClaimRequest
+	40, // 59: quorate.v1.Coordination.Complete:input_type -> quorate.v1.CompleteRequest
+	42, // 60: quorate.v1.Coordination.ListQueues:input_type -> quorate.v1.ListQueuesRequest
+	45, // 61: quorate.v1.Coordination.Arrive:input_type -> quorate.v1.ArriveRequest
+	47, // 62: quorate.v1.Coordination.Add:input_type -> quorate.v1.AddRequest
+	7,  // 63: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
+	10, // 64: quorate.v1.Coordination.AcquireAll:output_type -> quorate.v1.AcquireAllResponse
+	12, // 65: quorate.v1.Coordination.AcquireAny:output_type -> quorate.v1.AcquireAnyResponse
+	14, // 66: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
+	16, // 67: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
+	18, // 68: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
+	20, // 69: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
+	22, // 70: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
+	24, // 71: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
+	26, // 72: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
+	29, // 73: quorate.v1.Coordination.BindLease:output_type -> quorate.v1.BindLeaseResponse
+	31, // 74: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
+	34, // 75: quorate.v1.Coordination.Submit:output_type -> quorate.v1.SubmitResponse
+	37, // 76: quorate.v1.Coordination.Claim:output_type -> quorate.v1.ClaimResponse
+	41, // 77: quorate.v1.Coordination.Complete:output_type -> quorate.v1.CompleteResponse
+	44, // 78: quorate.v1.Coordination.ListQueues:output_type -> quorate.v1.ListQueuesResponse
+	46, // 79: quorate.v1.Coordination.Arrive:output_type -> quorate.v1.ArriveResponse
+	48, // 80: quorate.v1.Coordination.Add:output_type -> quorate.v1.AddResponse
+	63, // [63:81] is the sub-list for method output_type
+	45, // [45:63] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_coordinationpb_coordination_proto_init() }
@@ -3760,7 +3924,7 @@ func file_api_coordinationpb_coordination_proto_init() {
 	if File_api_coordinationpb_coordination_proto != nil {
 		return
 	}
-	file_api_coordinationpb_coordination_proto_msgTypes[32].OneofWrappers = []any{
+	file_api_coordinationpb_coordination_proto_msgTypes[35].OneofWrappers = []any{
 		(*Operation_RequestPut)(nil),
 		(*Operation_RequestDeleteRange)(nil),
 	}
@@ -3770,7 +3934,7 @@ func file_api_coordinationpb_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_coordinationpb_coordination_proto_rawDesc), len(file_api_coordinationpb_coordination_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Coordination_Break_FullMethodName          = "/quorate.v1.Coordination/Break"
 	Coordination_Renew_FullMethodName          = "/quorate.v1.Coordination/Renew"
 	Coordination_RaiseEpoch_FullMethodName     = "/quorate.v1.Coordination/RaiseEpoch"
+	Coordination_BindLease_FullMethodName      = "/quorate.v1.Coordination/BindLease"
 	Coordination_ListContenders_FullMethodName = "/quorate.v1.Coordination/ListContenders"
 	Coordination_Submit_FullMethodName         = "/quorate.v1.Coordination/Submit"
 	Coordination_Claim_FullMethodName          = "/quorate.v1.Coordination/Claim"
@@ -80,6 +81,10 @@ type CoordinationClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// RaiseEpoch makes all commands of a lease with an older epoch fail. It needs the permissions of Renew.
 	RaiseEpoch(ctx context.Context, in *RaiseEpochRequest, opts ...grpc.CallOption) (*RaiseEpochResponse, error)
+	// BindLease asks the host proxy to revoke a lease as soon as the given processes have all exited. It needs the proxy's
+	// Unix socket, and the permission to revoke the lease. The proxy forgets the binding when it restarts, and one TTL after
+	// the last call, so repeat the call with each renewal. A lease keeps its first processes.
+	BindLease(ctx context.Context, in *BindLeaseRequest, opts ...grpc.CallOption) (*BindLeaseResponse, error)
 	// ListContenders is a linearizable read of one page of contenders. It needs read permission for their keys.
 	ListContenders(ctx context.Context, in *ListContendersRequest, opts ...grpc.CallOption) (*ListContendersResponse, error)
 	// Submit adds items to the work queue NAME. An item is the key NAME/items/<ID>.
@@ -208,6 +213,16 @@ func (c *coordinationClient) RaiseEpoch(ctx context.Context, in *RaiseEpochReque
 	return out, nil
 }
 
+func (c *coordinationClient) BindLease(ctx context.Context, in *BindLeaseRequest, opts ...grpc.CallOption) (*BindLeaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BindLeaseResponse)
+	err := c.cc.Invoke(ctx, Coordination_BindLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinationClient) ListContenders(ctx context.Context, in *ListContendersRequest, opts ...grpc.CallOption) (*ListContendersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListContendersResponse)
@@ -312,6 +327,10 @@ type CoordinationServer interface {
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// RaiseEpoch makes all commands of a lease with an older epoch fail. It needs the permissions of Renew.
 	RaiseEpoch(context.Context, *RaiseEpochRequest) (*RaiseEpochResponse, error)
+	// BindLease asks the host proxy to revoke a lease as soon as the given processes have all exited. It needs the proxy's
+	// Unix socket, and the permission to revoke the lease. The proxy forgets the binding when it restarts, and one TTL after
+	// the last call, so repeat the call with each renewal. A lease keeps its first processes.
+	BindLease(context.Context, *BindLeaseRequest) (*BindLeaseResponse, error)
 	// ListContenders is a linearizable read of one page of contenders. It needs read permission for their keys.
 	ListContenders(context.Context, *ListContendersRequest) (*ListContendersResponse, error)
 	// Submit adds items to the work queue NAME. An item is the key NAME/items/<ID>.
@@ -369,6 +388,9 @@ func (UnimplementedCoordinationServer) Renew(context.Context, *RenewRequest) (*R
 }
 func (UnimplementedCoordinationServer) RaiseEpoch(context.Context, *RaiseEpochRequest) (*RaiseEpochResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method RaiseEpoch not implemented")
+}
+func (UnimplementedCoordinationServer) BindLease(context.Context, *BindLeaseRequest) (*BindLeaseResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method BindLease not implemented")
 }
 func (UnimplementedCoordinationServer) ListContenders(context.Context, *ListContendersRequest) (*ListContendersResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ListContenders not implemented")
@@ -592,6 +614,24 @@ func _Coordination_RaiseEpoch_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordination_BindLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BindLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinationServer).BindLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordination_BindLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinationServer).BindLease(ctx, req.(*BindLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordination_ListContenders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListContendersRequest)
 	if err := dec(in); err != nil {
@@ -764,6 +804,10 @@ var Coordination_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RaiseEpoch",
 			Handler:    _Coordination_RaiseEpoch_Handler,
+		},
+		{
+			MethodName: "BindLease",
+			Handler:    _Coordination_BindLease_Handler,
 		},
 		{
 			MethodName: "ListContenders",

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os/exec"
 	"os/signal"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,10 @@ func newLockCommand() *cobra.Command {
 	}
 	options := addHolderFlags(command)
 	breakRequest := addBreakFlags(command)
-	hasPIDNamespace := command.Flags().Bool("pid-namespace", false,
+	var program supervisor.Command
+	command.Flags().BoolVar(&program.ReleasesAtExit, "release-at-exit", false,
+		"if this command is killed, let the host proxy release the lock as soon as its guard has exited, instead of after the TTL")
+	command.Flags().BoolVar(&program.HasPIDNamespace, "pid-namespace", false,
 		"run COMMAND in a PID namespace, so that the kernel ends all its processes even if this command and its guard are killed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
@@ -46,11 +50,15 @@ func newLockCommand() *cobra.Command {
 		if breakRequest.Immediately || breakRequest.Force {
 			return errors.New("--now and --force need --break")
 		}
+		if program.ReleasesAtExit && !strings.Contains(options.endpoints, "unix:") {
+			return fmt.Errorf("--release-at-exit needs the Unix socket of a host proxy, but --endpoints is %q", options.endpoints)
+		}
 		if _, err := exec.LookPath(arguments[1]); err != nil {
 			return reportFailure(command, exitCommandNotFound, "%v", err)
 		}
+		program.Arguments = arguments[1:]
 		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
-			return options.runUnderGuard(command, holder, supervisor.Command{Arguments: arguments[1:], HasPIDNamespace: *hasPIDNamespace})
+			return options.runUnderGuard(command, holder, program)
 		})
 	}
 	return command

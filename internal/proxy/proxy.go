@@ -20,6 +20,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/flow"
 	"quorate/internal/proxy/feed"
+	"quorate/internal/service/binding"
 	"quorate/internal/service/lock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/grpcbridge"
@@ -144,6 +145,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
+	binding.Register(ctx, router, p.localConn, options.Logger)
 	return p
 }
 

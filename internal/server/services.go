@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/api"
+	"quorate/internal/service/binding"
 	"quorate/internal/service/gateway"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
@@ -51,6 +52,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)
 	rpc.RegisterMethod(router, lockcallpb.LockCalls_Leave_FullMethodName, backend.LeaveLockCalls)
+	binding.Register(watchCtx, router, localConn, s.config.Logger)
 	gateway.RegisterHealth(router, checkReady)
 
 	gateway.Register(mux, localConn, s.outputBudget, s.coreCount, checkReady)

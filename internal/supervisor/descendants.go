@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"quorate/internal/platform/processtree"
 )
 
 // descendantSet follows the descendants of a subreaper, and the process groups that hold no other process.
@@ -46,12 +48,12 @@ func (d *descendantSet) scanProcesses() {
 	for _, entry := range slices.Backward(listProcesses()) {
 		if record, isKnown := d.processes[entry.processID]; isKnown && record.inode == entry.inode {
 			records[entry.processID] = record
-		} else if stat, err := readProcessStat(entry.processID); err == nil {
+		} else if stat, err := processtree.ReadStat(entry.processID); err == nil {
 			newStats[entry.processID], newInodes[entry.processID] = stat, entry.inode
 		}
 	}
 	// The mount option hidepid hides a process that is not dumpable. It becomes a child of the root when its ancestors have ended.
-	for _, childID := range listChildren(d.rootID) {
+	for _, childID := range processtree.ListChildren(d.rootID) {
 		if _, isKnown := records[childID]; !isKnown && newInodes[childID] == 0 && !slices.Contains(d.earlierChildIDs, childID) {
 			records[childID] = processRecord{isDescendant: true}
 		}
@@ -106,7 +108,7 @@ func (d *descendantSet) isInScannedGroup(processID int) bool {
 		groupID, err := syscall.Getpgid(processID)
 		return err == nil && groupID == record.groupID
 	}
-	stat, err := readProcessStat(processID)
+	stat, err := processtree.ReadStat(processID)
 	return err == nil && stat.Starttime == record.startTime && stat.PGRP == record.groupID
 }
 

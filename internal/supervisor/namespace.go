@@ -8,8 +8,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/processtree"
 )
 
 // requestNamespace makes the guard process 1 of a new PID namespace. However it ends, the kernel then kills
@@ -44,13 +45,9 @@ func prepareNamespace() error {
 
 // findChildByInnerID returns the ID, in this namespace, of the child of guardID that has innerID in the guard's.
 func findChildByInnerID(guardID, innerID int) (int, error) {
-	for _, childID := range listChildren(guardID) {
-		process, err := procfs.NewProc(childID)
-		if err != nil {
-			continue
-		}
-		status, err := process.NewStatus()
-		if err == nil && slices.Equal(status.NSpids, []uint64{uint64(childID), uint64(innerID)}) {
+	for _, childID := range processtree.ListChildren(guardID) {
+		ids, err := processtree.ReadNamespaceIDs(childID)
+		if err == nil && slices.Equal(ids, []uint64{uint64(childID), uint64(innerID)}) {
 			return childID, nil
 		}
 	}

@@ -2,13 +2,8 @@ package supervisor
 
 import (
 	"encoding/binary"
-	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
-	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -38,27 +33,4 @@ func listProcesses() (entries []processEntry) {
 			}
 		}
 	}
-}
-
-func readProcessStat(processID int) (procfs.ProcStat, error) {
-	process, err := procfs.NewProc(processID)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return process.Stat()
-}
-
-// listChildren includes the children that /proc hides. It finds none on a kernel without CONFIG_PROC_CHILDREN.
-func listChildren(parentID int) (childIDs []int) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parentID))
-	for _, path := range paths {
-		// The thread may have ended.
-		content, _ := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(content)) {
-			if childID, err := strconv.Atoi(field); err == nil && childID > 0 {
-				childIDs = append(childIDs, childID)
-			}
-		}
-	}
-	return childIDs
 }

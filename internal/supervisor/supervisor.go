@@ -17,6 +17,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/processtree"
 )
 
 // scheduleInterval is how often the guard learns of renewals. It is well below the shortest TTL.
@@ -54,11 +55,15 @@ type Command struct {
 	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
 	// other process and, unless it is root, cannot use sudo. Turn it on for a command that needs neither (journal/lock-descendants.md).
 	HasPIDNamespace bool
+	// ReleasesAtExit lets the host proxy release the lock once this process and the guard have exited. It is off by
+	// default, because a descendant can outlive both. Turn it on with HasPIDNamespace, or for a command whose
+	// descendants stay in its process group (journal/release-at-exit.md).
+	ReleasesAtExit bool
 }
 
 // Start starts command as the child of a guard process. config lets either process renew the lease of holder.
 func Start(holder *client.Lock, config client.Config, command Command) (*Supervisor, error) {
-	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: listChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
+	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: processtree.ListChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
 	s.retainer.lockDescription = lockDescription{
 		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
@@ -96,11 +101,17 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 		return nil, err
 	}
 	s.guardID = guard.Process.Pid
+	if command.ReleasesAtExit {
+		// Each of the two ends the command if the other is killed.
+		if err := holder.BindToProcesses(holder.Context(), os.Getpid(), s.guardID); err != nil {
+			return nil, errors.Join(err, guard.Process.Kill())
+		}
+	}
 	// Unlike an argument or a variable, the pipe does not show the password in /proc.
 	if err := json.NewEncoder(schedulePipe).Encode(s.retainer.lockDescription); err != nil { //nolint:staticcheck // Config.TLS is nil.
 		return nil, err
 	}
-	stat, err := readProcessStat(s.guardID)
+	stat, err := processtree.ReadStat(s.guardID)
 	s.guardStartTime = stat.Starttime
 	return s, err
 }

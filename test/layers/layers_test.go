@@ -107,8 +107,8 @@ func TestDeterministicPackagesReachNoIOOrClock(t *testing.T) {
 			t.Errorf("%s uses %s", importChain, packages[name].selectors[index])
 		}
 		for _, importPath := range packages[name].imports {
-			if imported, isInternal := strings.CutPrefix(importPath, importPrefix); imported == "wire/lockcallpb" {
-				// The state machine uses only the messages of this generated package.
+			if imported, isInternal := strings.CutPrefix(importPath, importPrefix); isInternal && strings.HasSuffix(imported, "pb") {
+				// The state machine uses only the messages of a generated package.
 				continue
 			} else if isInternal {
 				checkPackage(imported, importChain+" → "+imported)

@@ -139,14 +139,10 @@ func requireRoute(router *rpc.Router, method string) rpc.Route {
 // retryUntilStopped has no deadline, because a lease does not expire either while the cluster has no quorum.
 func (s *Service) retryUntilStopped(send func() error) error {
 	for {
-		if err := send(); !isTransient(err) || !clock.SleepUnlessDone(s.stoppedCtx, retryInterval) {
+		if err := send(); !outcome.IsTransient(err) || !clock.SleepUnlessDone(s.stoppedCtx, retryInterval) {
 			return err
 		}
 	}
-}
-
-func isTransient(err error) bool {
-	return (isUnavailable(err) && !outcome.IsOtherCluster(err)) || status.Code(err) == codes.ResourceExhausted
 }
 
 func isUnavailable(err error) bool { return status.Code(err) == codes.Unavailable }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -86,7 +87,7 @@ func (s *Service) renewToken(keeper *tokenKeeper) {
 	ctx := rpc.WithCallInfo(context.Background(), keeper.info)
 	err := s.conn.Invoke(ctx, wire.RenewTokenMethod, &emptypb.Empty{}, &lifetime)
 	delay := min(max(lifetime.AsDuration()/4, shortCallDuration), maxTokenCheckInterval)
-	if !isTransient(err) && lifetime.AsDuration() == 0 {
+	if !outcome.IsTransient(err) && lifetime.AsDuration() == 0 {
 		delay = maxTokenCheckInterval
 	}
 	time.AfterFunc(delay, func() { s.renewToken(keeper) })

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
@@ -225,7 +226,7 @@ func (s *Service) watchAccess(ctx context.Context, name layout.Name) error {
 			response, err = stream.Recv()
 		}
 		cancel()
-		if _, err := s.confirmAccess(ctx, name); err != nil && !isTransient(err) {
+		if _, err := s.confirmAccess(ctx, name); err != nil && !outcome.IsTransient(err) {
 			return err
 		}
 		if !clock.SleepUnlessDone(ctx, recheckInterval) {

@@ -54,6 +54,7 @@ const (
 	KindComplete                         // coordinationpb.CompleteRequest
 	KindArrive                           // coordinationpb.ArriveRequest
 	KindAdd                              // coordinationpb.AddRequest
+	KindUpdateBinding                    // bindingpb.UpdateBindingRequest
 	kindEnd
 )
 

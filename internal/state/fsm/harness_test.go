@@ -12,6 +12,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/wire"
+	"quorate/internal/wire/bindingpb"
 )
 
 // testMachine applies commands on behalf of caller and fails the test on unexpected errors.
@@ -64,6 +65,8 @@ func (m *testMachine) buildCommand(request proto.Message) []byte {
 		kind = command.KindLeaseRevoke
 	case *pb.LeaseKeepAliveRequest:
 		kind = command.KindLeaseRenew
+	case *bindingpb.UpdateBindingRequest:
+		kind = command.KindUpdateBinding
 	case *coordinationpb.AcquireRequest:
 		kind = command.KindAcquire
 	case *coordinationpb.ReleaseRequest:

@@ -76,11 +76,17 @@ func (m *Machine) applyLeaseRevoke(c *command.Decoded) error {
 	if target == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	if m.removeLease(target); len(m.keyIDs) >= minLargeDeleteKeyCount {
-		m.executor.deletions.addRange(m.store.GetKey(m.keyIDs[0]), nil, int64(len(m.keyIDs)))
-	}
+	m.revokeLease(target)
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil
+}
+
+// revokeLease is removeLease for a command, whose large deletions are audited.
+func (m *Machine) revokeLease(target *lease.Lease) {
+	m.removeLease(target)
+	if len(m.keyIDs) >= minLargeDeleteKeyCount {
+		m.executor.deletions.addRange(m.store.GetKey(m.keyIDs[0]), nil, int64(len(m.keyIDs)))
+	}
 }
 
 // removeLease deletes target and its keys, in key order and in one revision, and returns the cost of the keys.

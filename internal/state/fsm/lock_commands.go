@@ -14,6 +14,7 @@ import (
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
+	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
 )
 
@@ -62,6 +63,8 @@ func (m *Machine) applyCoordination(c *command.Decoded) error {
 		response, err = m.applyRaiseEpoch(request)
 	case *lockcallpb.JoinRequest:
 		response, err = m.applyJoin(c, request)
+	case *bindingpb.UpdateBindingRequest:
+		response, err = m.applyBindingUpdate(request)
 	}
 	if err != nil {
 		return err

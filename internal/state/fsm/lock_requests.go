@@ -6,6 +6,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/command"
 	"quorate/internal/wire"
+	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
 )
 
@@ -43,6 +44,8 @@ func decodeCoordination(kind command.Kind, message []byte) (proto.Message, error
 		request = new(coordinationpb.RaiseEpochRequest)
 	case command.KindJoinLockCall:
 		request = new(lockcallpb.JoinRequest)
+	case command.KindUpdateBinding:
+		request = new(bindingpb.UpdateBindingRequest)
 	default:
 		panic(command.UnknownKindError(kind))
 	}

@@ -305,7 +305,8 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	}
 	switch m.store.SelectPrefetchedKey(int(c.KeyHint)); c.Kind {
 	case command.KindPut, command.KindTxn, command.KindAcquire, command.KindRelease, command.KindProclaim,
-		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall:
+		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall,
+		command.KindUpdateBinding:
 		return m.applyLimitedWrite(c)
 	case command.KindDelete:
 		if c.Condition.Kind != 0 {

@@ -15,15 +15,18 @@ type LockState struct {
 	// LossRevision is the last revision at which the lease lost a contender, or was told to release one.
 	// It is 0 until the lease has had a contender of Acquire.
 	LossRevision int64
+	// Binding identifies the processes whose exit revokes the lease, or is 0.
+	Binding uint64
 }
 
 // lockStateBytes is the length of an encoded lease ID and its LockState, as little-endian 64-bit integers.
-const lockStateBytes = 24
+const lockStateBytes = 32
 
 func (s LockState) appendEncoding(buffer []byte, id int64) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(id))
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.Epoch)
-	return binary.LittleEndian.AppendUint64(buffer, uint64(s.LossRevision))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.LossRevision))
+	return binary.LittleEndian.AppendUint64(buffer, s.Binding)
 }
 
 func (s LockState) computeHash(id int64) uint64 {
@@ -90,8 +93,11 @@ func (t *Table) RestoreLockStates(data []byte) error {
 		if lease == nil {
 			return fmt.Errorf("decode lock states: %x does not start with the ID of a lease", encoded)
 		}
-		epoch := binary.LittleEndian.Uint64(encoded[8:])
-		t.SetLockState(lease, LockState{epoch, int64(binary.LittleEndian.Uint64(encoded[16:]))})
+		t.SetLockState(lease, LockState{
+			Epoch:        binary.LittleEndian.Uint64(encoded[8:]),
+			LossRevision: int64(binary.LittleEndian.Uint64(encoded[16:])),
+			Binding:      binary.LittleEndian.Uint64(encoded[24:]),
+		})
 	}
 	return nil
 }

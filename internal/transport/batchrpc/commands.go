@@ -8,6 +8,7 @@ import (
 
 	pb "quorate/api/coordinationpb"
 	"quorate/internal/state/command"
+	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
 )
 
@@ -34,7 +35,8 @@ var commands = [KindLimit]*Command{
 	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
 	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
 
-	command.KindJoinLockCall: {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
+	command.KindJoinLockCall:  {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
+	command.KindUpdateBinding: {Method: bindingpb.Bindings_Update_FullMethodName},
 }
 
 // ErrOldUpstream refuses a call of the Coordination service that would have to pass a process of release 0.4.

@@ -116,7 +116,7 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		tlsState = new(tlsConn.ConnectionState())
 	}
-	peer := rpc.NewPeer(conn.RemoteAddr(), tlsState)
+	peer := rpc.DescribeConnection(&reactor.Conn{Conn: conn, TLSState: tlsState})
 	err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn))
 	if tlsState != nil && tlsState.NegotiatedProtocol == h2.NextProtoTLS {
 		err = cmp.Or(err, errRefusedAtHandshake)

@@ -89,7 +89,7 @@ type connection struct {
 // initializeConnection takes over conn. The caller queues the preface and then calls notifyPollerLocked.
 func (c *connection) initializeConnection(conn *reactor.Conn, role connectionRole, limits *connectionLimits, poller *reactor.Poller) error {
 	c.role, c.limits = role, limits
-	c.Peer = NewPeer(conn.RemoteAddr(), conn.TLSState)
+	c.Peer = DescribeConnection(conn)
 	c.sendWindowBytes, c.peerStreamWindowBytes = http2.DefaultWindowBytes, http2.DefaultWindowBytes
 	c.output.MaxFrameBytes, c.peerMaxStreamCount, c.peerHeaderTableBytes = http2.DefaultMaxFrameBytes, http2.MaxStreamID, http2.HeaderTableBytes
 	c.earliestDeadline = reactor.NoDeadline

@@ -59,6 +59,8 @@ type Peer struct {
 	tlsState      *tls.ConnectionState
 	remoteAddress net.Addr
 	remoteHost    string
+	// processID is the result of GetProcessID.
+	processID int32
 }
 
 // NewPeer describes a new connection. Both arguments may be nil.
@@ -114,6 +116,7 @@ func NewCallInfo(callMetadata metadata.MD, tlsState *tls.ConnectionState) CallIn
 func CopyCallInfo(info CallInfo) *CallDescription {
 	description := &CallDescription{Peer{
 		connectionID: info.GetConnectionID(), certificate: info.GetCertificate(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost(),
+		processID: GetProcessID(info),
 	}, metadata.MD{}}
 	info.VisitMetadata(func(key, value string) { description.Metadata.Append(key, value) })
 	return description

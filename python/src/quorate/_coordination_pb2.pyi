@@ -133,6 +133,18 @@ class ArriveResponse(_message.Message):
     is_open: bool
     def __init__(self, header: _Optional[_Union[ResponseHeader, _Mapping]] = ..., is_open: bool = ..., arrived_count: _Optional[int] = ...) -> None: ...
 
+class BindLeaseRequest(_message.Message):
+    __slots__ = ["lease", "processes"]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    PROCESSES_FIELD_NUMBER: _ClassVar[int]
+    lease: int
+    processes: _containers.RepeatedCompositeFieldContainer[Process]
+    def __init__(self, lease: _Optional[int] = ..., processes: _Optional[_Iterable[_Union[Process, _Mapping]]] = ...) -> None: ...
+
+class BindLeaseResponse(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
 class BreakRequest(_message.Message):
     __slots__ = ["force", "immediately", "name", "token"]
     FORCE_FIELD_NUMBER: _ClassVar[int]
@@ -254,6 +266,7 @@ class Failure(_message.Message):
     REASON_LIMIT_REACHED: Failure.Reason
     REASON_LOCK_IN_USE: Failure.Reason
     REASON_NOT_GRANTED: Failure.Reason
+    REASON_PROCESS_NOT_VISIBLE: Failure.Reason
     REASON_RESTORE_DELAY: Failure.Reason
     REASON_STALE_EPOCH: Failure.Reason
     REASON_UNKNOWN_NAME_SET: Failure.Reason
@@ -362,6 +375,14 @@ class Operation(_message.Message):
     request_delete_range: Operation.DeleteRange
     request_put: Operation.Put
     def __init__(self, request_put: _Optional[_Union[Operation.Put, _Mapping]] = ..., request_delete_range: _Optional[_Union[Operation.DeleteRange, _Mapping]] = ...) -> None: ...
+
+class Process(_message.Message):
+    __slots__ = ["id", "start_ticks"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    START_TICKS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    start_ticks: int
+    def __init__(self, id: _Optional[int] = ..., start_ticks: _Optional[int] = ...) -> None: ...
 
 class ProclaimRequest(_message.Message):
     __slots__ = ["epoch", "key", "lease", "token", "value"]

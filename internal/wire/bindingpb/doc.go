@@ -1,0 +1,2 @@
+// Package bindingpb has the private command behind Coordination.BindLease. See bindings.proto.
+package bindingpb
