@@ -23,7 +23,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/client"
-	"quorate/internal/service/api"
+	"quorate/internal/service/node"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/rpc"
@@ -223,7 +223,7 @@ func (o *connectionOptions) explainError(err error) error {
 		advice = "the revision has left the history: read the current revision instead"
 	case errors.Is(typedErr, rpctypes.ErrTooManyRequests):
 		advice = "the cluster is overloaded and did not apply the request: retry later"
-	case errors.Is(err, api.ErrUnverified):
+	case errors.Is(err, node.ErrUnverified):
 		advice = "the replica has not joined its cluster or caught up with it: `quorate status` says what it waits for"
 	case isUnavailable(err):
 		advice = "the replica cannot serve: `quorate status` with all replicas in --endpoints shows whether a majority runs"

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/service/usage"
 	"quorate/internal/state/quota"
 )
@@ -24,7 +24,7 @@ const scanTimeout = time.Minute
 // usageOptions holds the flags that top and du share.
 type usageOptions struct {
 	*connectionOptions
-	request               api.UsageRequest
+	request               admin.UsageRequest
 	separator, sortColumn string
 	rowCount              int
 }
@@ -83,12 +83,12 @@ func newDiskUsageCommand() *cobra.Command {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
 			ctx, cancel := context.WithTimeout(command.Context(), options.timeout+options.request.Duration+scanTimeout)
 			defer cancel()
-			report, err := api.MeasureStorageMethod.SendRequest(ctx, client.ActiveConnection(), options.request)
+			report, err := admin.MeasureStorageMethod.SendRequest(ctx, client.ActiveConnection(), options.request)
 			if err != nil {
 				return err
 			}
 			// A release without the method has no quotas.
-			quotas, err := api.ListQuotasMethod.SendRequest(ctx, client.ActiveConnection(), options.request.Prefix)
+			quotas, err := admin.ListQuotasMethod.SendRequest(ctx, client.ActiveConnection(), options.request.Prefix)
 			if err != nil && status.Code(err) != codes.Unimplemented {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
-	"quorate/internal/service/api"
+	"quorate/internal/wire"
 )
 
 type putOptions struct {
@@ -43,12 +43,12 @@ func newPutCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, value := arguments[0], arguments[1]
 		if value == "-" {
-			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), api.MaxRequestBytes+1))
+			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), wire.MaxRequestBytes+1))
 			if err != nil {
 				return fmt.Errorf("read the value from the standard input: %w", err)
 			}
-			if len(input) > api.MaxRequestBytes {
-				return fmt.Errorf("the value on the standard input exceeds the request limit of %s", formatBytes(api.MaxRequestBytes))
+			if len(input) > wire.MaxRequestBytes {
+				return fmt.Errorf("the value on the standard input exceeds the request limit of %s", formatBytes(wire.MaxRequestBytes))
 			}
 			value = string(input)
 		}

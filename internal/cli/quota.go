@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/state/quota"
 )
 
@@ -32,11 +32,11 @@ func newQuotaCommand() *cobra.Command {
 		return setQuota(command, setOptions, quota.Limit{Prefix: []byte(arguments[0]), LimitBytes: int64(size)})
 	}
 	remove.RunE = func(command *cobra.Command, arguments []string) error {
-		_, err := callMethod(command, removeOptions, api.SetQuotaMethod, quota.Limit{Prefix: []byte(arguments[0])})
+		_, err := callMethod(command, removeOptions, admin.SetQuotaMethod, quota.Limit{Prefix: []byte(arguments[0])})
 		return err
 	}
 	list.RunE = func(command *cobra.Command, arguments []string) error {
-		quotas, err := callMethod(command, listOptions, api.ListQuotasMethod, []byte(strings.Join(arguments, "")))
+		quotas, err := callMethod(command, listOptions, admin.ListQuotasMethod, []byte(strings.Join(arguments, "")))
 		if err != nil {
 			return err
 		}
@@ -49,11 +49,11 @@ func newQuotaCommand() *cobra.Command {
 
 // setQuota returns once the existing keys are counted, and so the quota is enforced.
 func setQuota(command *cobra.Command, options *connectionOptions, limit quota.Limit) error {
-	if _, err := callMethod(command, options, api.SetQuotaMethod, limit); err != nil {
+	if _, err := callMethod(command, options, admin.SetQuotaMethod, limit); err != nil {
 		return err
 	}
 	for {
-		quotas, err := callMethod(command, options, api.ListQuotasMethod, limit.Prefix)
+		quotas, err := callMethod(command, options, admin.ListQuotasMethod, limit.Prefix)
 		if err != nil {
 			return fmt.Errorf("the quota is set, but its use is unknown: %w", err)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/service/api"
+	authservice "quorate/internal/service/auth"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/certs"
 )
@@ -30,7 +30,7 @@ func newRevokeCertificateCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		revocation, err := parseRevocation(arguments[0])
 		if err == nil {
-			_, err = callMethod(command, options, api.RevokeCertificateMethod, revocation)
+			_, err = callMethod(command, options, authservice.RevokeCertificateMethod, revocation)
 		}
 		if err != nil {
 			return err
@@ -41,7 +41,7 @@ func newRevokeCertificateCommand() *cobra.Command {
 }
 
 func parseRevocation(argument string) (auth.Revocation, error) {
-	if fingerprint := strings.ToLower(strings.ReplaceAll(strings.TrimSpace(argument), ":", "")); api.FingerprintPattern.MatchString(fingerprint) {
+	if fingerprint := strings.ToLower(strings.ReplaceAll(strings.TrimSpace(argument), ":", "")); authservice.FingerprintPattern.MatchString(fingerprint) {
 		return auth.Revocation{Fingerprint: fingerprint}, nil
 	}
 	certificate, err := certs.ReadClientCertificate(argument)
@@ -65,7 +65,7 @@ func newRevokeListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the revoked certificates", Args: cobra.NoArgs}
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		revocations, err := callMethod(command, options, api.ListRevocationsMethod, struct{}{})
+		revocations, err := callMethod(command, options, authservice.ListRevocationsMethod, struct{}{})
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func newRevokeTokensCommand() *cobra.Command {
 	command := &cobra.Command{Use: "tokens", Short: "Replace the key that signs tokens, so that every client must log in again", Args: cobra.NoArgs}
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		_, err := callMethod(command, options, api.RotateSigningKeyMethod, struct{}{})
+		_, err := callMethod(command, options, authservice.RotateSigningKeyMethod, struct{}{})
 		return err
 	}
 	return command

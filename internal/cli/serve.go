@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/replica"
 	"quorate/internal/server"
-	"quorate/internal/service/api"
+	"quorate/internal/service/node"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/netaddr"
 )
@@ -65,7 +65,7 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to 8GiB)")
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
-	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
+	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", node.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
 	flags.Var(choiceFlag{value: (*string)(&config.AmbiguousContenders), choices: []string{string(fsm.AmbiguousAsData)}},
 		"ambiguous-contenders", "treat the keys that a start on data of release 0.3 or earlier has listed as data")
 	addChoiceFlag(flags, new(string), "transport", "", "native", "grpc-go")

@@ -15,7 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/service/api"
+	adminservice "quorate/internal/service/admin"
 	"quorate/internal/service/health"
 )
 
@@ -26,7 +26,7 @@ const (
 
 type memberStatus struct {
 	memberJSON
-	api.VersionInfo
+	adminservice.VersionInfo
 	ClusterID    string `json:"cluster_id,omitempty"`
 	IsLeader     bool   `json:"leader"`
 	IsReachable  bool   `json:"reachable"`
@@ -102,7 +102,7 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.Term, row.AppliedIndex, row.Revision = response.RaftTerm, response.RaftAppliedIndex, response.Header.Revision
 				row.ClusterID = formatID(response.Header.ClusterId)
 				row.DataBytes, row.QuotaBytes = response.DbSizeInUse, response.DbSizeQuota
-				row.VersionInfo, err = requestVersion(ctx, admin.options, client, api.DescribeVersionMethod)
+				row.VersionInfo, err = requestVersion(ctx, admin.options, client, adminservice.DescribeVersionMethod)
 				return err
 			})
 			if err != nil {

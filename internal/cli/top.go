@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/service/api"
+	adminservice "quorate/internal/service/admin"
 	"quorate/internal/service/usage"
 )
 
@@ -54,7 +54,7 @@ func newTopCommand() *cobra.Command {
 }
 
 // collectTrafficReports asks all members at once. It names those that fail, and fails only if all do.
-func collectTrafficReports(ctx context.Context, admin *memberAdmin, request api.UsageRequest) ([]usage.TrafficReport, error) {
+func collectTrafficReports(ctx context.Context, admin *memberAdmin, request adminservice.UsageRequest) ([]usage.TrafficReport, error) {
 	members, err := admin.listMembers(ctx, clientv3.WithSerializable())
 	if err != nil {
 		return nil, err
@@ -66,7 +66,7 @@ func collectTrafficReports(ctx context.Context, admin *memberAdmin, request api.
 	for index, member := range members {
 		queries.Go(func() {
 			errs[index] = admin.runOnMember(ctx, member, func(client *clientv3.Client) (err error) {
-				reports[index], err = api.MeasureTrafficMethod.SendRequest(ctx, client.ActiveConnection(), request)
+				reports[index], err = adminservice.MeasureTrafficMethod.SendRequest(ctx, client.ActiveConnection(), request)
 				return err
 			})
 		})

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/state/fsm"
 )
 
@@ -20,7 +20,7 @@ func newUpgradeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	options := addConnectionFlags(finalize)
-	var request api.VersionRequest
+	var request admin.VersionRequest
 	addAmbiguousFlag(finalize, &request.AmbiguousContenders)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
@@ -29,7 +29,7 @@ func newUpgradeCommand() *cobra.Command {
 			}
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
-			info, err := api.FinalizeUpgradeMethod.SendRequest(ctx, client.ActiveConnection(), request)
+			info, err := admin.FinalizeUpgradeMethod.SendRequest(ctx, client.ActiveConnection(), request)
 			switch {
 			case err != nil:
 				return err
@@ -49,22 +49,22 @@ func newUpgradeCommand() *cobra.Command {
 
 // checkEndpointRelease precedes the request, because an earlier release would raise the cluster to its own newest version.
 func checkEndpointRelease(ctx context.Context, options *connectionOptions, client *clientv3.Client) error {
-	info, err := requestVersion(ctx, options, client, api.DescribeVersionMethod)
+	info, err := requestVersion(ctx, options, client, admin.DescribeVersionMethod)
 	if err == nil && info.SupportedVersion < fsm.NewestVersion {
 		return describeOlderEndpoint(info)
 	}
 	return err
 }
 
-func describeOlderEndpoint(info api.VersionInfo) error {
+func describeOlderEndpoint(info admin.VersionInfo) error {
 	return fmt.Errorf("the endpoint runs a release that supports cluster version %d, expected %d: upgrade it",
 		info.SupportedVersion, fsm.NewestVersion)
 }
 
-func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method api.VersionMethod) (api.VersionInfo, error) {
+func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method admin.VersionMethod) (admin.VersionInfo, error) {
 	ctx, cancel := options.newRequestContext(ctx)
 	defer cancel()
-	return method.SendRequest(ctx, client.ActiveConnection(), api.VersionRequest{})
+	return method.SendRequest(ctx, client.ActiveConnection(), admin.VersionRequest{})
 }
 
 // describeClusterVersion returns "" if no member has answered.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/service/api"
+	authservice "quorate/internal/service/auth"
 	"quorate/internal/transport/rpc"
 )
 
@@ -48,15 +48,15 @@ func (r *relay) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 		r.Finish(flushQueue, rpc.ErrExtraRequest)
 		return
 	}
-	if r.method.path == string(api.RevokeCertificateMethod) && namesOwnCertificate(r, message) {
-		r.Finish(flushQueue, api.ErrSelfRevocation)
+	if r.method.path == string(authservice.RevokeCertificateMethod) && namesOwnCertificate(r, message) {
+		r.Finish(flushQueue, authservice.ErrSelfRevocation)
 		return
 	}
 	r.call = r.proxy.acceptCall(flushQueue, r, r.method, message)
 	r.call.stream = r
 }
 
-// namesOwnCertificate checks a request of api.RevokeCertificateMethod, because a replica sees only this proxy's certificate.
+// namesOwnCertificate checks a request of authservice.RevokeCertificateMethod, because a replica sees only this proxy's certificate.
 func namesOwnCertificate(info rpc.CallInfo, request []byte) bool {
 	certificate := info.GetCertificate()
 	return certificate != nil && bytes.Contains(request, []byte(certificate.Fingerprint))

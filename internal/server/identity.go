@@ -19,9 +19,9 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
 	"quorate/internal/service/monitor"
+	"quorate/internal/service/node"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/transport/grpcbridge"
@@ -125,7 +125,7 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 		if method == pb.Maintenance_Status_FullMethodName || method == pb.Cluster_MemberList_FullMethodName {
 			return rpc.NewRefusingHandler(status.Error(codes.Unavailable, getReason(context.Background()).Error()))
 		}
-		return rpc.NewRefusingHandler(api.ErrUnverified)
+		return rpc.NewRefusingHandler(node.ErrUnverified)
 	})
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, 1, getReason)
 	monitor.RegisterWaitingUI(mux, getReason)

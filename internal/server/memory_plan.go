@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/replica"
-	"quorate/internal/service/api"
+	"quorate/internal/service/node"
 	"quorate/internal/service/watch"
 )
 
@@ -91,7 +91,7 @@ func (c *Config) fitMemoryLimit() error {
 		return fmt.Errorf("--history-size of %d bytes and --snapshot-log-size of %d leave no memory for keys under the memory limit of %d; lower them or set --quota",
 			c.HistoryBytes, c.SnapshotLogBytes, c.MemoryLimitBytes)
 	case c.QuotaBytes == 0:
-		c.QuotaBytes = min(api.DefaultQuotaBytes, fittingQuotaBytes)
+		c.QuotaBytes = min(node.DefaultQuotaBytes, fittingQuotaBytes)
 	case c.QuotaBytes > fittingQuotaBytes:
 		c.Logger.Warn("a full replica can exceed the memory limit with this --quota", "quota", c.QuotaBytes, "fittingQuota", fittingQuotaBytes)
 	}

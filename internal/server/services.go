@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/admin"
 	"quorate/internal/service/api"
 	"quorate/internal/service/binding"
 	"quorate/internal/service/gateway"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
+	"quorate/internal/service/node"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
@@ -22,7 +24,7 @@ import (
 
 // registerServices adds every gRPC service and HTTP path of the client port, and returns their cleanup.
 func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (closeServices func()) {
-	backend := api.NewBackend(s.replica, api.Options{
+	backend := api.NewBackend(node.New(s.replica, node.Options{
 		QuotaBytes:      s.config.QuotaBytes,
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
@@ -30,7 +32,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		Logger:          s.config.Logger,
 		CoreCount:       s.coreCount,
 		OutputBudget:    s.outputBudget,
-	})
+	}))
 	localConn := grpcbridge.NewLocalConn(router)
 	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
 
@@ -44,13 +46,13 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		Logger:           s.config.Logger,
 	})
 	api.RegisterAuth(router, backend)
-	api.RegisterMaintenance(router, backend)
-	api.RegisterVersion(router, backend, s.transport, s.listCertificates)
-	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
+	backend.Admin.RegisterMaintenance(router)
+	backend.Admin.RegisterVersion(router, s.transport, s.listCertificates)
+	backend.Admin.RegisterCluster(router, admin.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	router.SetOutputBudget(s.outputBudget)
-	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
-	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
-	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)
+	s.locks = lock.Register(router, localConn, s.outputBudget, backend.Access.IssueRootToken)
+	s.locks.RegisterBreak(router, s.config.Logger, backend.Access.GetUserName)
+	s.locks.RegisterWithdraw(router, backend.Access.VerifyReceipt)
 	rpc.RegisterMethod(router, lockcallpb.LockCalls_Leave_FullMethodName, backend.LeaveLockCalls)
 	binding.Register(watchCtx, router, localConn, s.config.Logger)
 	gateway.RegisterHealth(router, checkReady)
@@ -92,7 +94,7 @@ func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 			return nil
 		}
 	}
-	if problem := backend.DescribeProblem(); problem != "" {
+	if problem := backend.Node.DescribeProblem(); problem != "" {
 		return fmt.Errorf("%w: %s", err, problem)
 	}
 	return err
@@ -101,7 +103,7 @@ func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 // requireRoot admits only the root role to next while auth is enabled.
 func requireRoot(backend *api.Backend, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := backend.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
+		if err := backend.Access.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/service/usage"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/certs"
@@ -48,7 +48,7 @@ func TestDiskUsageReportsNothingAfterItsUserIsDeleted(t *testing.T) {
 	testutil.RequireResult(root.UserGrantRole(ctx, "auditor", "root"))(t)
 	conn, outcome := newUserClient(t, c.BuildClientConfig(), "auditor", "secret").ActiveConnection(), make(chan error)
 	go func() {
-		_, err := api.MeasureStorageMethod.SendRequest(ctx, conn, api.UsageRequest{Grouping: usage.Grouping{Separator: '/', Depth: 1}, Duration: 6 * time.Second})
+		_, err := admin.MeasureStorageMethod.SendRequest(ctx, conn, admin.UsageRequest{Grouping: usage.Grouping{Separator: '/', Depth: 1}, Duration: 6 * time.Second})
 		outcome <- err
 	}()
 	// The call's start cannot be observed. If it is later than this, it is refused all the same.

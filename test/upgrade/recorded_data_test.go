@@ -18,7 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -67,7 +67,7 @@ func describeState(t *testing.T, c *cluster.Cluster, readOptions ...clientv3.OpO
 		lines = append(lines, fmt.Sprintf("alice reads %s with error %v", key, err))
 	}
 	// A cluster without quotas adds no line.
-	if quotas, err := api.ListQuotasMethod.SendRequest(ctx, root.ActiveConnection(), nil); err == nil {
+	if quotas, err := admin.ListQuotasMethod.SendRequest(ctx, root.ActiveConnection(), nil); err == nil {
 		for _, listed := range quotas {
 			lines = append(lines, fmt.Sprintf("%s has a quota of %d bytes, and uses %d", listed.Prefix, listed.LimitBytes, listed.UsedBytes))
 		}

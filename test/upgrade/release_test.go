@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -130,7 +130,7 @@ func waitForVersion(t *testing.T, c *cluster.Cluster, expected fsm.Version) {
 		if err != nil {
 			return err
 		}
-		var members []api.VersionInfo
+		var members []admin.VersionInfo
 		testutil.RequireNoError(t, json.Unmarshal([]byte(output), &members))
 		for index := range c.Replicas {
 			if members[index].ClusterVersion != expected || members[index].Release == "" {

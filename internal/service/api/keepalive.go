@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/access"
 	"quorate/internal/service/keepalive"
+	"quorate/internal/service/node"
 	"quorate/internal/state/auth"
-	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -40,17 +41,14 @@ type renewal struct {
 
 var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 
-// GetRenewalCount returns the number of lease renewals that this replica has proposed.
-func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
-
 func (m *keepAliveMonitor) acceptStream(flushQueue *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
 	b := m.backend
 	s := &keepAliveStream{backend: b, monitor: m}
 	s.Transport, s.Renewer = stream, s
 	defer m.addStream(s)
-	if err := b.admitCall(stream); err != nil {
+	if err := b.Node.AdmitCall(stream); err != nil {
 		s.FinishLocked(flushQueue, err)
-	} else if s.identity, err = b.identifyWriter(stream, b.sampleFreshness()); err != nil {
+	} else if s.identity, err = b.Access.IdentifyWriter(stream, b.Access.SampleFreshness()); err != nil {
 		s.requestBarrierLocked(flushQueue, 0)
 	} else {
 		s.isIdentified = true
@@ -61,15 +59,15 @@ func (m *keepAliveMonitor) acceptStream(flushQueue *rpc.FlushQueue, stream rpc.S
 // requestBarrierLocked starts a barrier for the first receivedCount renewals.
 func (s *keepAliveStream) requestBarrierLocked(flushQueue *rpc.FlushQueue, receivedCount uint64) {
 	s.barrierTime, s.confirmedCount = clock.ReadMonotonic(), receivedCount
-	s.backend.deferRead(flushQueue, s)
+	s.backend.Executor.DeferRead(flushQueue, s)
 }
 
-// runAfterBarrier identifies the caller if the local auth state has not accepted it, and starts the renewals that have waited.
-func (s *keepAliveStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
+// RunAfterBarrier identifies the caller if the local auth state has not accepted it, and starts the renewals that have waited.
+func (s *keepAliveStream) RunAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	if err == nil && !s.isIdentified && !s.IsFinishedLocked() {
-		s.identity, err = s.backend.identifyWriter(s.Transport, stateConfirmed)
+		s.identity, err = s.backend.Access.IdentifyWriter(s.Transport, access.StateConfirmed)
 	}
 	if err != nil {
 		s.FinishLocked(flushQueue, err)
@@ -81,8 +79,8 @@ func (s *keepAliveStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error)
 
 // HandleMessage implements rpc.Receiver.
 func (s *keepAliveStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
-	s.backend.sampleRequest(s.Transport, batchrpc.KindRenew, message)
-	if s.backend.isImpaired() {
+	s.backend.Executor.SampleRequest(s.Transport, batchrpc.KindRenew, message)
+	if s.backend.Node.IsImpaired() {
 		s.finishIfStalled(flushQueue, true)
 	}
 	s.Stream.HandleMessage(flushQueue, message)
@@ -102,10 +100,10 @@ func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID
 		return false
 	}
 	// The state is read after its age.
-	isStale := ordinal >= s.confirmedCount && s.backend.sampleFreshness().needsBarrier(s.Transport)
-	if state := s.backend.machine.GetAuthState(); state.Version != s.authVersion {
+	isStale := ordinal >= s.confirmedCount && s.backend.Access.SampleFreshness().NeedsBarrier(s.Transport)
+	if state := s.backend.Node.Machine.GetAuthState(); state.Version != s.authVersion {
 		_, err := state.ResolveUser(s.identity)
-		s.authVersion, s.isIdentified = state.Version, err == nil && s.backend.checkConnection(state, s.Transport) == nil
+		s.authVersion, s.isIdentified = state.Version, err == nil && s.backend.Access.CheckConnection(state, s.Transport) == nil
 	}
 	if isStale || !s.isIdentified {
 		s.requestBarrierLocked(flushQueue, max(ordinal+1, s.CountRequestsLocked()))
@@ -114,17 +112,14 @@ func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID)
-	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), &groupedWaiter{other: proposed}, s.identity, fsm.Write{Kind: command.KindLeaseRenew, Request: request})
-	s.backend.renewalCount.Add(1)
+	s.backend.Executor.DeferRenewal(flushQueue, s.Transport, s.identity, request, proposed)
 	return true
 }
 
-// isCanceled is false, because a renewal that outlives its stream ends no lease and takes no lock.
-func (r *renewal) isCanceled() bool { return false }
-
-func (r *renewal) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
+// CompleteRenewal implements executor.RenewalWaiter.
+func (r *renewal) CompleteRenewal(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	r.response[0] = result.Response
-	r.owner.CompleteRenewal(flushQueue, r.ordinal, r.response[:], convertError(result.Err))
+	r.owner.CompleteRenewal(flushQueue, r.ordinal, r.response[:], node.ConvertError(result.Err))
 	*r = renewal{}
 	renewalPool.Put(r)
 }

@@ -45,14 +45,14 @@ func (m *keepAliveMonitor) removeStream(s *keepAliveStream) {
 // scheduleCheck requires m.mutex.
 func (m *keepAliveMonitor) scheduleCheck() {
 	if m.isScheduled = len(m.streams) > 0; m.isScheduled {
-		time.AfterFunc(clock.GetTimeUntilTick(m.backend.options.ElectionTimeout/10), m.checkStreams)
+		time.AfterFunc(clock.GetTimeUntilTick(m.backend.Node.Options.ElectionTimeout/10), m.checkStreams)
 	}
 }
 
 func (m *keepAliveMonitor) checkStreams() {
 	var streams []*keepAliveStream
 	m.mutex.Lock()
-	if m.backend.isImpaired() {
+	if m.backend.Node.IsImpaired() {
 		streams = slices.Collect(maps.Keys(m.streams))
 	}
 	m.scheduleCheck()
@@ -64,18 +64,6 @@ func (m *keepAliveMonitor) checkStreams() {
 	}
 }
 
-// isCutOff reports whether the replica has had no quorum for longer than an election takes, and knows no leader.
-func (b *Backend) isCutOff() bool {
-	return b.replica.GetLeaderlessDuration() > b.options.ElectionTimeout*3/2
-}
-
-// hasLostLeader selects when require-leader streams end. The timeout is etcd's, and hides elections with several rounds.
-func (b *Backend) hasLostLeader() bool {
-	return b.replica.GetLeaderlessDuration() >= 3*b.options.ElectionTimeout
-}
-
-func (b *Backend) isImpaired() bool { return b.isCutOff() || !b.replica.IsAvailable() }
-
 // finishIfStalled ends an idle stream only if it requires a leader, as etcd does.
 func (s *keepAliveStream) finishIfStalled(flushQueue *rpc.FlushQueue, hasNewRequest bool) {
 	s.Mutex.Lock()
@@ -85,12 +73,12 @@ func (s *keepAliveStream) finishIfStalled(flushQueue *rpc.FlushQueue, hasNewRequ
 	if !isWaiting && s.barrierTime != 0 {
 		isWaiting, progressTime = true, s.barrierTime
 	}
-	switch isAvailable := b.replica.IsAvailable(); {
+	switch isAvailable := b.Node.Replica.IsAvailable(); {
 	case s.IsFinishedLocked():
-	case b.hasLostLeader() && rpc.RequiresLeader(s.Transport):
+	case b.Node.HasLostLeader() && rpc.RequiresLeader(s.Transport):
 		s.FinishLocked(flushQueue, rpctypes.ErrGRPCNoLeader)
-	case (hasNewRequest || isWaiting) && b.isCutOff(),
-		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.options.ElectionTimeout:
+	case (hasNewRequest || isWaiting) && b.Node.IsCutOff(),
+		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.Node.Options.ElectionTimeout:
 		s.FinishLocked(flushQueue, rpctypes.ErrGRPCUnhealthy)
 	}
 }

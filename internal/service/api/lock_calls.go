@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/service/executor"
+	"quorate/internal/service/node"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -22,17 +24,17 @@ func (b *Backend) LeaveLockCalls(
 	if !isValid {
 		return nil, fsm.ErrInvalidSecret
 	}
-	if !b.machine.HasLockProcess(secret) {
-		if err := b.waitForBarrier(ctx); err != nil || !b.machine.HasLockProcess(secret) {
+	if !b.Node.Machine.HasLockProcess(secret) {
+		if err := b.Node.WaitForBarrier(ctx); err != nil || !b.Node.Machine.HasLockProcess(secret) {
 			return &lockcallpb.LeaveResponse{}, err
 		}
 	}
 	message, _ := proto.Marshal(request)
-	if err := checkRequestSize(message); err != nil {
+	if err := executor.CheckRequestSize(message); err != nil {
 		return nil, err
 	}
-	_, err := b.replica.ProposeAndWait(ctx, command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, message))
-	return &lockcallpb.LeaveResponse{}, convertError(err)
+	_, err := b.Node.Replica.ProposeAndWait(ctx, command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, message))
+	return &lockcallpb.LeaveResponse{}, node.ConvertError(err)
 }
 
 // DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read
@@ -42,7 +44,7 @@ func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Se
 	if b.hasDroppedLockCalls.Load() {
 		return nil
 	}
-	for _, secret := range b.machine.ListLockProcesses(uint64(b.replica.GetStatus().MemberID)) {
+	for _, secret := range b.Node.Machine.ListLockProcesses(uint64(b.Node.Replica.GetStatus().MemberID)) {
 		if secret == ownSecret {
 			continue
 		}

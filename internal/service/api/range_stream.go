@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/service/access"
+	"quorate/internal/service/largeread"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
@@ -43,8 +45,8 @@ func (s *rangeStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) 
 		return
 	}
 	s.hasRequest = true
-	s.backend.sampleRequest(s.stream, batchrpc.KindRange, message)
-	reservation, isReserved := s.backend.pendingReads.reserveRead(flushQueue, s.stream, message)
+	s.backend.Executor.SampleRequest(s.stream, batchrpc.KindRange, message)
+	reservation, isReserved := s.backend.Executor.ReserveRead(flushQueue, s.stream, message)
 	if !isReserved {
 		s.stream.Finish(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
@@ -55,7 +57,7 @@ func (s *rangeStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) 
 		var request wire.RangeRequest
 		identity, err := s.admitRequest(message, &request)
 		// An unread stream must not hold the limit that all reads share.
-		s.backend.pendingReads.releaseReservation(reservation)
+		s.backend.Executor.ReleaseReservation(reservation)
 		if err == nil {
 			err = s.serveRange(&flushQueue, message, request, identity)
 		}
@@ -91,27 +93,27 @@ func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (
 	case request.HasRevisionFilters():
 		return auth.Identity{}, errStreamFilters
 	}
-	if err := s.backend.admitCall(s.stream); err != nil {
+	if err := s.backend.Node.AdmitCall(s.stream); err != nil {
 		return auth.Identity{}, err
 	}
-	if identity, err := s.backend.identifyCaller(s.stream); err == nil && request.IsSerializable && maySkipBarrier(s.stream) {
+	if identity, err := s.backend.Access.IdentifyCaller(s.stream); err == nil && request.IsSerializable && access.MaySkipBarrier(s.stream) {
 		return identity, nil
 	}
-	caller, err := s.backend.confirmCall(s.ctx)
+	caller, err := s.backend.Access.ConfirmCall(s.ctx)
 	if err != nil {
 		return auth.Identity{}, err
 	}
-	return caller.identity, nil
+	return caller.Identity, nil
 }
 
 func (s *rangeStream) serveRange(flushQueue *rpc.FlushQueue, message []byte, request wire.RangeRequest, identity auth.Identity) error {
-	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
-	if !read.admitRequest(len(message)) {
+	read := s.backend.LargeReads.NewRead(s.stream, func() bool { return s.ctx.Err() != nil })
+	if !read.AdmitRequest(len(message)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	defer read.releaseMemory()
+	defer read.ReleaseMemory()
 	rpc.MarkOutputReserved(s.stream)
-	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
+	options := fsm.QueryOptions{Header: s.backend.Node.GetQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {
 		if isLast, err := s.sendChunk(flushQueue, message, read, &options, cursor); isLast || err != nil {
@@ -130,15 +132,15 @@ func (s *rangeStream) waitUntilWritable() bool {
 }
 
 // sendChunk reserves the memory that the chunk occupies until the client reads it.
-func (s *rangeStream) sendChunk(flushQueue *rpc.FlushQueue, request []byte, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
-	read.waitForCore()
-	err = read.runQuery(func(query *fsm.Query) error {
+func (s *rangeStream) sendChunk(flushQueue *rpc.FlushQueue, request []byte, read *largeread.Read, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
+	read.WaitForCore()
+	err = read.RunQuery(func(query *fsm.Query) error {
 		var chunk []byte
-		if chunk, isLast, err = query.ReadChunk(options, cursor, responsePartBytes); err != nil {
+		if chunk, isLast, err = query.ReadChunk(options, cursor, largeread.ResponsePartBytes); err != nil {
 			return err
 		}
-		if err = read.ReserveMemory(len(chunk) / responsePartBytes * responsePartBytes); err == nil {
-			s.backend.sampleResponse(s.stream, batchrpc.KindRange, request, chunk)
+		if err = read.ReserveMemory(len(chunk) / largeread.ResponsePartBytes * largeread.ResponsePartBytes); err == nil {
+			s.backend.Executor.SampleResponse(s.stream, batchrpc.KindRange, request, chunk)
 			s.stream.Send(flushQueue, chunk)
 		}
 		return err

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/access"
+	"quorate/internal/service/node"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
@@ -23,10 +25,10 @@ const watchAvailabilityInterval = 200 * time.Millisecond
 // RegisterWatch serves the Watch service and the feeds of proxies until ctx ends.
 func RegisterWatch(ctx context.Context, router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
 	service := &watchService{backend: b}
-	options.Budget = b.options.OutputBudget
+	options.Budget = b.Node.Options.OutputBudget
 	service.hub = watch.NewHub(service, options)
 	service.hub.Register(router)
-	b.replica.SubscribeApplied(service.notifyApplied)
+	b.Node.Replica.SubscribeApplied(service.notifyApplied)
 	go service.monitorAvailability(ctx)
 	return service.hub
 }
@@ -47,9 +49,9 @@ type watchedState struct {
 
 func (s *watchService) notifyApplied() {
 	b := s.backend
-	if current := (watchedState{b.store.GetRevision(), b.store.GetCompactRevision(), b.getAuthVersion()}); current != s.notified {
+	if current := (watchedState{b.Node.Store.GetRevision(), b.Node.Store.GetCompactRevision(), b.Access.GetAuthVersion()}); current != s.notified {
 		s.notified = current
-		if grantRevision := b.store.GetLastGrantRevision(); grantRevision != s.notifiedGrantRevision {
+		if grantRevision := b.Node.Store.GetLastGrantRevision(); grantRevision != s.notifiedGrantRevision {
 			s.notifiedGrantRevision = grantRevision
 			s.hub.NotifyGrant(nil)
 		} else {
@@ -60,7 +62,7 @@ func (s *watchService) notifyApplied() {
 
 func (s *watchService) monitorAvailability(ctx context.Context) {
 	for clock.SleepUntilTick(ctx, watchAvailabilityInterval) {
-		if !s.backend.replica.IsAvailable() {
+		if !s.backend.Node.Replica.IsAvailable() {
 			s.hub.CheckAvailability()
 		}
 	}
@@ -70,19 +72,19 @@ func (s *watchService) monitorAvailability(ctx context.Context) {
 // CheckAvailability uses "no leader" only on request, because etcd's Go client does not resume watches after it.
 func (s *watchService) CheckAvailability(info rpc.CallInfo) error {
 	switch b := s.backend; {
-	case b.hasLostLeader() && rpc.RequiresLeader(info):
+	case b.Node.HasLostLeader() && rpc.RequiresLeader(info):
 		return rpctypes.ErrGRPCNoLeader
-	case !b.replica.IsVerified():
-		return ErrUnverified
-	case !b.replica.IsAvailable():
+	case !b.Node.Replica.IsVerified():
+		return node.ErrUnverified
+	case !b.Node.Replica.IsAvailable():
 		return watch.OutageError{Cause: rpctypes.ErrGRPCUnhealthy}
 	}
 	return nil
 }
 
-func (s *watchService) GetHeader() wire.Header       { return s.backend.getHeader(0) }
-func (s *watchService) GetPermissionVersion() uint64 { return s.backend.getAuthVersion() }
-func (s *watchService) OpenReader() watch.Reader     { return s.hub.OpenStoreReader(s.backend.store) }
+func (s *watchService) GetHeader() wire.Header       { return s.backend.Node.GetHeader(0) }
+func (s *watchService) GetPermissionVersion() uint64 { return s.backend.Access.GetAuthVersion() }
+func (s *watchService) OpenReader() watch.Reader     { return s.hub.OpenStoreReader(s.backend.Node.Store) }
 
 func (*watchService) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
 	done(flushQueue)
@@ -112,10 +114,10 @@ type watchSession struct {
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
 func (s *watchSession) RequestGrant(flushQueue *rpc.FlushQueue, _ watch.Selector, needsBarrier bool, done func(*rpc.FlushQueue, watch.Approval)) {
 	pending := pendingGrant{s, done}
-	if needsBarrier || s.info == nil || getToken(s.info) != "" || s.backend.machine.GetAuthState().IsEnabled {
-		s.backend.deferRead(flushQueue, pending)
+	if needsBarrier || s.info == nil || access.GetToken(s.info) != "" || s.backend.Node.Machine.GetAuthState().IsEnabled {
+		s.backend.Executor.DeferRead(flushQueue, pending)
 	} else {
-		pending.runAfterBarrier(flushQueue, nil)
+		pending.RunAfterBarrier(flushQueue, nil)
 	}
 }
 
@@ -124,12 +126,12 @@ type pendingGrant struct {
 	done    func(*rpc.FlushQueue, watch.Approval)
 }
 
-// runAfterBarrier reports every failure as Unavailable, the only code after which clients resume their watches.
-func (p pendingGrant) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
+// RunAfterBarrier reports every failure as Unavailable, the only code after which clients resume their watches.
+func (p pendingGrant) RunAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	if err != nil && status.Code(err) != codes.Unavailable {
 		err = rpctypes.ErrGRPCTimeout
 	}
-	store := p.session.backend.store
+	store := p.session.backend.Node.Store
 	p.done(flushQueue, watch.Approval{Err: err, Grant: p.session, CompactRevision: store.GetCompactRevision(), Revision: store.GetRevision()})
 }
 
@@ -142,11 +144,11 @@ func (s *watchSession) CheckAccess(selector *watch.Selector) error {
 }
 
 func (s *watchSession) authorizeRange(selector *watch.Selector) error {
-	if err := s.backend.checkConnection(s.backend.machine.GetAuthState(), s.origin); err != nil {
+	if err := s.backend.Access.CheckConnection(s.backend.Node.Machine.GetAuthState(), s.origin); err != nil {
 		return err
 	}
 	if s.info != nil {
-		identity, err := s.confirmCaller()
+		identity, err := s.backend.Access.ConfirmWatcher(s.info, s.presentedProof)
 		if err != nil {
 			return err
 		}
@@ -154,21 +156,7 @@ func (s *watchSession) authorizeRange(selector *watch.Selector) error {
 			s.info, s.identity = nil, identity
 		}
 	}
-	return s.backend.authorizeRead(s.identity, []byte(selector.Key), []byte(selector.End))
-}
-
-// confirmCaller also accepts an expired token with its proof. It leaves the revocation of that token to authorizeRead.
-func (s *watchSession) confirmCaller() (auth.Identity, error) {
-	identity, err := s.backend.confirmCaller(s.info)
-	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		state, token := s.backend.machine.GetAuthState(), getToken(s.info)
-		if state.VerifyTokenProof(s.presentedProof, token) {
-			if claims, isValid := s.backend.tokens.VerifyToken(state, token); isValid {
-				return claims.Identity, nil
-			}
-		}
-	}
-	return identity, err
+	return s.backend.Access.AuthorizeRead(s.identity, []byte(selector.Key), []byte(selector.End))
 }
 
 // GetTokenProof returns none for the token of a certificate, whose holder must show that it still has the key.
@@ -176,7 +164,7 @@ func (s *watchSession) GetTokenProof() wire.TokenProof {
 	if s.info != nil || s.identity.Certificate != nil {
 		return wire.TokenProof{}
 	}
-	return s.backend.machine.GetAuthState().SignTokenProof(getToken(s.origin))
+	return s.backend.Node.Machine.GetAuthState().SignTokenProof(access.GetToken(s.origin))
 }
 
 func (*watchSession) ReleaseGrant(*rpc.FlushQueue) {}

@@ -56,7 +56,7 @@ type clusterViewCache struct {
 }
 
 func (m *monitor) encodeReport() json.RawMessage {
-	counts := map[string]uint64{"renewals": m.Backend.GetRenewalCount(), "events": m.WatchHub.GetStatistics().EventCount}
+	counts := map[string]uint64{"renewals": m.Backend.Executor.GetRenewalCount(), "events": m.WatchHub.GetStatistics().EventCount}
 	for _, method := range m.methods {
 		for _, count := range method.getLatency().counts {
 			counts[method.name] += count
@@ -67,8 +67,8 @@ func (m *monitor) encodeReport() json.RawMessage {
 	}
 	encoded, _ := json.Marshal(memberReport{ // Without a report, the member is judged by its connection.
 		Health: health.Report{
-			Problem: m.Backend.DescribeProblem(), DataBytes: m.Replica.GetMachine().GetDataBytes(), QuotaBytes: m.QuotaBytes, Certificates: m.ListCertificates(),
-			Placement: m.Backend.GetPlacement(), History: m.Backend.GetHistory(),
+			Problem: m.Backend.Node.DescribeProblem(), DataBytes: m.Replica.GetMachine().GetDataBytes(), QuotaBytes: m.QuotaBytes, Certificates: m.ListCertificates(),
+			Placement: m.Backend.Admin.GetPlacement(), History: m.Backend.Admin.GetHistory(),
 		},
 		AppliedIndex: m.Replica.GetStatus().AppliedIndex, UptimeSeconds: clock.ReadMonotonic().Seconds(), OperationCounts: counts,
 	})

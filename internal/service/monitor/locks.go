@@ -60,7 +60,7 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 	defer cancel()
 	var listing lock.Listing
 	prefix, expandedID := request.URL.Query().Get("prefix"), request.URL.Query().Get("expand")
-	err := m.Backend.CheckRootAccess(info)
+	err := m.Backend.Access.CheckRootAccess(info)
 	if err == nil {
 		listing, err = lock.ListLocks(ctx, m.LocalConn, prefix)
 	}

@@ -106,8 +106,8 @@ func (m *monitor) collectStore(w metricWriter) {
 	w.writeGauge("store_allocated_bytes", "All memory that the store references.", float64(sizes.AllocatedBytes), nil)
 	w.writeGauge("leases", "Live leases in the cluster.", float64(leaseCount), nil)
 	w.writeCounter("leases_expired_total", "Lease expiries in the cluster that this process has applied.", expiredCount, nil)
-	w.writeCounter("lease_renewals_total", "Lease renewals that this replica has proposed.", m.Backend.GetRenewalCount(), nil)
-	w.writeCounter("large_read_time_slices_total", "Time slices of about 1 ms that large reads have used.", m.Backend.GetTimeSliceCount(), nil)
+	w.writeCounter("lease_renewals_total", "Lease renewals that this replica has proposed.", m.Backend.Executor.GetRenewalCount(), nil)
+	w.writeCounter("large_read_time_slices_total", "Time slices of about 1 ms that large reads have used.", m.Backend.LargeReads.GetTimeSliceCount(), nil)
 }
 
 func (m *monitor) collectHealth(w metricWriter) {
@@ -120,7 +120,7 @@ func (m *monitor) collectHealth(w metricWriter) {
 	for _, state := range []health.State{health.Healthy, health.Degraded, health.Unavailable} {
 		w.writeFlag("cluster_health", "The verdict on the cluster, as seen from this replica.", verdict.State == state, prometheus.Labels{"state": string(state)})
 	}
-	history := m.Backend.GetHistory()
+	history := m.Backend.Admin.GetHistory()
 	w.writeGauge("restore_delay_seconds", "Time for which a restored cluster still refuses new locks and leased keys.",
 		history.RestoreDelaySeconds, nil)
 	w.writeCounter("rollback_refusals_total", "Probes of clients and proxies that had seen a revision which the cluster lacks.",

@@ -43,7 +43,7 @@ type monitor struct {
 // Register starts to measure the methods that router already has, and adds /metrics and /ui to mux.
 func Register(router *rpc.Router, mux *http.ServeMux, sources Sources) {
 	m := &monitor{Sources: sources, methods: measureMethods(router, sources.Backend)}
-	sources.Backend.ObserveBatchedRequests(buildBatchObserver(m.methods))
+	sources.Backend.Executor.ObserveBatchedRequests(buildBatchObserver(m.methods))
 	sources.Peers.SetReportSource(m.encodeReport)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

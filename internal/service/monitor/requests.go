@@ -13,6 +13,7 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/api"
+	"quorate/internal/service/executor"
 	"quorate/internal/service/usage"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -49,7 +50,7 @@ func (m *methodStatistics) getLatency() (sum distribution) {
 func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistics {
 	var methods []*methodStatistics
 	router.WrapUnaryHandlers(func(method string, handler rpc.UnaryHandler) rpc.UnaryHandler {
-		statistics := &methodStatistics{name: path.Base(method), backend: backend, sampler: backend.GetSampler()}
+		statistics := &methodStatistics{name: path.Base(method), backend: backend, sampler: backend.Sampler}
 		for kind := range batchrpc.KindLimit {
 			if kind.GetMethod() == method {
 				statistics.kind = kind
@@ -65,7 +66,7 @@ func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistic
 }
 
 // buildBatchObserver counts the requests of proxies' batches as calls of their methods.
-func buildBatchObserver(methods []*methodStatistics) api.BatchObserver {
+func buildBatchObserver(methods []*methodStatistics) executor.BatchObserver {
 	var methodsByKind [batchrpc.KindLimit]*methodStatistics
 	for kind := range methodsByKind {
 		name := path.Base(batchrpc.Kind(kind).GetMethod())
@@ -97,7 +98,7 @@ func (m *methodStatistics) wrapHandler(handler rpc.UnaryHandler) rpc.UnaryHandle
 		measured := measuredCallPool.Get().(*measuredCall)
 		*measured = measuredCall{Call: call, statistics: m, startTime: clock.ReadMonotonic(), key: measured.key[:0]}
 		if measured.isSampled = m.sampler.IsActive(); measured.isSampled {
-			key := api.FindRequestKey(m.kind, request)
+			key := executor.FindRequestKey(m.kind, request)
 			measured.key = append(measured.key, key[:min(len(key), usage.MaxKeyBytes)]...)
 			m.sampler.RecordMessage(call, usage.Message{Key: key, RequestCount: 1, ByteCount: len(request)})
 		}
@@ -150,7 +151,7 @@ func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
 
 func (c *measuredCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 	c.statistics.recordFailure(err)
-	c.statistics.backend.LogRefusal(c.Call, c.GetRemoteHost(), c.statistics.name, err)
+	c.statistics.backend.Audit.LogRefusal(c.Call, c.GetRemoteHost(), c.statistics.name, err)
 	c.releaseCall().Fail(flushQueue, err)
 }
 

@@ -99,7 +99,7 @@ type watcherRow struct {
 
 // serveState requires the root role while auth is enabled, because it names the keys that any user watches.
 func (m *monitor) serveState(writer http.ResponseWriter, request *http.Request) {
-	if err := m.Backend.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
+	if err := m.Backend.Access.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
 		writeError(writer, err)
 		return
 	}

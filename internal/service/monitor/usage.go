@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/service/api"
+	"quorate/internal/service/admin"
 	"quorate/internal/service/gateway"
 	"quorate/internal/service/usage"
 	"quorate/internal/transport/rpc"
@@ -35,14 +35,14 @@ type usageRow struct {
 func (m *monitor) serveUsage(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(rpc.WithCallInfo(request.Context(), gateway.GetCallInfo(request)), usageTimeout)
 	defer cancel()
-	query := api.UsageRequest{Duration: usageDuration, Grouping: usage.Grouping{Prefix: []byte(request.URL.Query().Get("prefix")), Depth: usageDepth, Separator: '/'}}
+	query := admin.UsageRequest{Duration: usageDuration, Grouping: usage.Grouping{Prefix: []byte(request.URL.Query().Get("prefix")), Depth: usageDepth, Separator: '/'}}
 	var traffic usage.TrafficReport
 	var trafficQuery errgroup.Group
 	trafficQuery.Go(func() (err error) {
-		traffic, err = api.MeasureTrafficMethod.SendRequest(ctx, m.LocalConn, query)
+		traffic, err = admin.MeasureTrafficMethod.SendRequest(ctx, m.LocalConn, query)
 		return err
 	})
-	storage, err := api.MeasureStorageMethod.SendRequest(ctx, m.LocalConn, query)
+	storage, err := admin.MeasureStorageMethod.SendRequest(ctx, m.LocalConn, query)
 	if err = cmp.Or(trafficQuery.Wait(), err); err != nil {
 		writeError(writer, err)
 		return

@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/url"
+	"strconv"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/raft"
+	"quorate/internal/service/audit"
+	"quorate/internal/service/node"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/peer"
+	"quorate/internal/transport/rpc"
+)
+
+// ClusterOptions tells which ports use TLS. Members store addresses without a scheme, so
+// the member list shows those of the replica that answers.
+type ClusterOptions struct {
+	HasClientTLS bool
+	HasPeerTLS   bool
+}
+
+// RegisterCluster adds etcd's Cluster service to router.
+func (s *Service) RegisterCluster(router *rpc.Router, options ClusterOptions) {
+	pb.RegisterClusterServer(router, &clusterService{Service: s, options: options})
+}
+
+type clusterService struct {
+	pb.UnsafeClusterServer
+	*Service
+	options ClusterOptions
+}
+
+var etcdChangeErrors = map[raft.ChangeError]error{
+	raft.ErrMemberNotFound:  rpctypes.ErrGRPCMemberNotFound,
+	raft.ErrMemberExists:    rpctypes.ErrGRPCMemberExist,
+	raft.ErrAddressExists:   rpctypes.ErrGRPCPeerURLExist,
+	raft.ErrNotLearner:      rpctypes.ErrGRPCMemberNotLearner,
+	raft.ErrLearnerNotReady: rpctypes.ErrGRPCLearnerNotReady,
+}
+
+var actionsByChangeKind = map[raft.ChangeKind]string{
+	raft.ChangeAdd: "member.add", raft.ChangePromote: "member.promote", raft.ChangeUpdate: "member.update", raft.ChangeRemove: "member.remove",
+}
+
+func describeMemberID(id raft.MemberID) slog.Attr {
+	return slog.String("member", strconv.FormatUint(uint64(id), 16))
+}
+
+// changeMembership authorizes and commits one change. peerURLs applies to additions and updates.
+func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) (_ []*pb.Member, err error) {
+	logOutcome := s.audit.BeginAction(ctx, actionsByChangeKind[kind], describeMemberID(member.ID), slog.String("peerURLs", audit.TruncateText(strings.Join(peerURLs, ","))))
+	defer func() { logOutcome(err) }()
+	_, err = s.access.ConfirmRoot(ctx)
+	if err == nil && (kind == raft.ChangeAdd || kind == raft.ChangeUpdate) {
+		member.PeerAddress, err = parsePeerURLs(peerURLs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if member.ID == 0 {
+		return nil, rpctypes.ErrGRPCMemberNotFound
+	}
+	membership, err := s.node.Replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
+	if refusal, isRefused := errors.AsType[raft.ChangeError](err); isRefused {
+		if etcdErr, hasEquivalent := etcdChangeErrors[refusal]; hasEquivalent {
+			return nil, etcdErr
+		}
+		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
+	}
+	return s.convertMembers(membership), node.ConvertError(err)
+}
+
+// parsePeerURLs returns the HOST:PORT of the only URL.
+func parsePeerURLs(peerURLs []string) (string, error) {
+	const maxURLBytes = 512
+	if len(peerURLs) != 1 || len(peerURLs[0]) > maxURLBytes {
+		return "", rpctypes.ErrGRPCMemberBadURLs
+	}
+	parsed, err := url.Parse(peerURLs[0])
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Path != "" || netaddr.ValidateAddress(parsed.Host) != nil {
+		return "", rpctypes.ErrGRPCMemberBadURLs
+	}
+	return parsed.Host, nil
+}
+
+func formatURLs(address string, hasTLS bool) []string {
+	switch {
+	case address == "":
+		return nil
+	case hasTLS:
+		return []string{"https://" + address}
+	default:
+		return []string{"http://" + address}
+	}
+}
+
+func (s *clusterService) convertMember(member raft.Member) *pb.Member {
+	return &pb.Member{
+		ID:         uint64(member.ID),
+		Name:       member.Name,
+		PeerURLs:   formatURLs(member.PeerAddress, s.options.HasPeerTLS),
+		ClientURLs: formatURLs(member.ClientAddress, s.options.HasClientTLS),
+		IsLearner:  member.IsLearner,
+	}
+}
+
+func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member {
+	members := make([]*pb.Member, len(membership))
+	for index, member := range membership {
+		members[index] = s.convertMember(member)
+	}
+	return members
+}
+
+// chooseMemberID takes the user of the peer URL, if it has one, for the name under which the member will start.
+// A member's hexadecimal ID stands for the name under which that member was added, until it has published one.
+func chooseMemberID(peerURLs []string, membership raft.Membership) raft.MemberID {
+	if len(peerURLs) == 1 {
+		if parsed, err := url.Parse(peerURLs[0]); err == nil && parsed.User != nil {
+			for _, member := range membership {
+				if member.Name == "" && strconv.FormatUint(uint64(member.ID), 16) == parsed.User.Username() {
+					return peer.NewIDWithSameName(member.ID)
+				}
+			}
+			return peer.NewNamedMemberID(parsed.User.Username())
+		}
+	}
+	return peer.NewMemberID()
+}
+
+// MemberAdd adds a member without a name. The member publishes its name when it has started.
+func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
+	member := raft.Member{ID: chooseMemberID(request.PeerURLs, s.node.Replica.GetStatus().Membership), IsLearner: request.IsLearner}
+	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
+	if err != nil {
+		return nil, err
+	}
+	added := &pb.Member{ID: uint64(member.ID), PeerURLs: request.PeerURLs, IsLearner: member.IsLearner}
+	return &pb.MemberAddResponse{Header: s.node.NewHeader(0), Member: added, Members: members}, nil
+}
+
+func (s *clusterService) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest) (*pb.MemberRemoveResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangeRemove, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	return &pb.MemberRemoveResponse{Header: s.node.NewHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangeUpdate, raft.Member{ID: raft.MemberID(request.ID)}, request.PeerURLs)
+	return &pb.MemberUpdateResponse{Header: s.node.NewHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberPromote(ctx context.Context, request *pb.MemberPromoteRequest) (*pb.MemberPromoteResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangePromote, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	return &pb.MemberPromoteResponse{Header: s.node.NewHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	var err error
+	if request.Linearizable {
+		_, err = s.access.ConfirmCall(ctx)
+	} else {
+		err = s.access.AuthorizeDiagnosticCall(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberListResponse{Header: s.node.NewHeader(0), Members: s.convertMembers(s.node.Replica.GetStatus().Membership)}, nil
+}

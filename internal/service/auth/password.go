@@ -1,0 +1,105 @@
+package auth
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	maxCachedPasswords = 1 << 16
+	// repeatedFailureDelay replaces bcrypt's time for a known wrong password, so that a client's retry loop stays slow.
+	repeatedFailureDelay = 100 * time.Millisecond
+)
+
+// passwordHasher runs bcrypt, which takes tens of milliseconds, on a quarter of the cores.
+type passwordHasher struct {
+	queue hashQueue
+
+	// isMatchByDigest holds the outcome for a keyed digest of each (user, hash, password). etcd's client authenticates
+	// for every new stream, so a fleet that reconnects, or has an outdated password, would otherwise occupy bcrypt for minutes.
+	// Every new guess pays for bcrypt. digestKey never leaves this process.
+	isMatchByDigest map[[sha256.Size]byte]bool
+	digestKey       []byte
+	mutex           sync.Mutex
+}
+
+func newPasswordHasher(coreCount int) *passwordHasher {
+	slotCount := max(int(hashSlotsPerCore*float64(coreCount)), 1)
+	return &passwordHasher{
+		queue:           hashQueue{slotCount: slotCount, freeSlotCount: slotCount},
+		digestKey:       []byte(rand.Text()),
+		isMatchByDigest: map[[sha256.Size]byte]bool{},
+	}
+}
+
+func (h *passwordHasher) hashPassword(ctx context.Context, password string) (passwordHash []byte, err error) {
+	err = h.queue.runQueued(ctx, "", func() (err error) {
+		passwordHash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+		return err
+	})
+	if errors.Is(err, bcrypt.ErrPasswordTooLong) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return passwordHash, err
+}
+
+// checkPassword returns nil if password matches. An empty passwordHash matches nothing.
+func (h *passwordHasher) checkPassword(ctx context.Context, user string, passwordHash []byte, password string) error {
+	digest := h.computeDigest([]byte(user), passwordHash, []byte(password))
+	if isMatch, isKnown := h.findOutcome(digest); isMatch {
+		return nil
+	} else if isKnown {
+		time.Sleep(repeatedFailureDelay)
+		return rpctypes.ErrGRPCAuthFailed
+	}
+	return h.queue.runQueued(ctx, user, func() error {
+		isMatch, isKnown := h.findOutcome(digest)
+		if !isKnown {
+			if len(passwordHash) == 0 {
+				// The same work as a comparison, so that the response time does not reveal which users exist.
+				_, _ = bcrypt.GenerateFromPassword(nil, bcrypt.DefaultCost)
+			}
+			isMatch = bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) == nil
+			h.storeOutcome(digest, isMatch)
+		}
+		if !isMatch {
+			return rpctypes.ErrGRPCAuthFailed
+		}
+		return nil
+	})
+}
+
+func (h *passwordHasher) computeDigest(parts ...[]byte) [sha256.Size]byte {
+	signer := hmac.New(sha256.New, h.digestKey)
+	for _, part := range parts {
+		signer.Write(append(binary.AppendUvarint(nil, uint64(len(part))), part...))
+	}
+	return [sha256.Size]byte(signer.Sum(nil))
+}
+
+func (h *passwordHasher) findOutcome(digest [sha256.Size]byte) (isMatch, isKnown bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isMatch, isKnown = h.isMatchByDigest[digest]
+	return isMatch, isKnown
+}
+
+func (h *passwordHasher) storeOutcome(digest [sha256.Size]byte, isMatch bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.isMatchByDigest) == maxCachedPasswords {
+		clear(h.isMatchByDigest)
+	}
+	h.isMatchByDigest[digest] = isMatch
+}

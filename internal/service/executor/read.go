@@ -1,0 +1,241 @@
+package executor
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/platform/clock"
+	"quorate/internal/service/access"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
+)
+
+// inlineBudget is the work that a read may do on a poller, about 100 µs.
+var inlineBudget = fsm.Budget{KeyCount: 512, ResponseBytes: 128 << 10}
+
+// maxPooledBodyBytes is the capacity above which the request buffer of a readBatch is not reused.
+const maxPooledBodyBytes = 256 << 10
+
+// ReadKind is the method of a read.
+type ReadKind uint8
+
+// The kinds after ReadTxn may wait for apply, so they never run on a poller, and no batch carries them.
+const (
+	ReadRange ReadKind = iota
+	ReadTxn
+	ReadTimeToLive
+	ReadLeases
+	ReadLeasedKeys
+	ReadContenders
+)
+
+// read is a request that changes nothing. Its Body is decoded again when it runs, which costs less than keeping the
+// decoded form of every pending transaction.
+type read struct {
+	request
+	// keyHash is that of a point read's key. It serves only to prefetch.
+	keyHash        mvcc.KeyHash
+	kind           ReadKind
+	isPoint        bool
+	isSerializable bool
+}
+
+// readBatch holds reads that share a barrier: those of one message of a proxy, or unary calls.
+type readBatch struct {
+	executor *Executor
+	reads    []read
+	// bodies backs the bodies of reads.
+	bodies       []byte
+	reservations []Reservation
+	// allowance and the times apply only to a proxy's message.
+	allowance                 messageAllowance
+	arrivalTime, responseTime time.Duration
+	// value is the part of a unary call's response that is sent from the store's memory.
+	value fsm.ValueReference
+}
+
+var txnPool = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
+
+// checkRead validates r.Body, and sets the fields that follow from it.
+func (e *Executor) checkRead(r *read) error {
+	switch r.kind {
+	case ReadRange:
+		var request wire.RangeRequest
+		err := request.Decode(r.Body)
+		r.isSerializable = request.IsSerializable
+		r.isPoint = len(request.End) == 0
+		if r.isPoint {
+			r.keyHash = mvcc.HashKey(request.Key)
+		}
+		return err
+	case ReadTxn:
+		_, summary, err := e.checkTxn(r.Body)
+		if summary.PutCount+summary.DeleteCount > 0 {
+			return wire.ErrMalformed
+		}
+		r.isSerializable = summary.IsSerializable
+		return err
+	case ReadContenders:
+		return nil
+	default:
+		_, err := wire.DecodeInt(r.Body, wire.LeaseIDField)
+		return err
+	}
+}
+
+// admitRead fails r if checkErr is not nil or the replica refuses it.
+func (e *Executor) admitRead(flushQueue *rpc.FlushQueue, r *read, checkErr error) (isAdmitted bool) {
+	err := checkErr
+	if err == nil {
+		err = e.node.AdmitCall(r.getCaller())
+	}
+	if err != nil {
+		r.failRequest(flushQueue, err)
+	}
+	return err == nil
+}
+
+// needsBarrier is false for a serializable read whose caller the local auth state accepts.
+func (e *Executor) needsBarrier(r *read) bool {
+	if !r.isSerializable || r.stream != nil && r.Caller.RequiresBarrier || !access.MaySkipBarrier(r.getCaller()) {
+		return true
+	}
+	_, err := e.access.IdentifyCaller(r.getCaller())
+	return err != nil
+}
+
+// addRead copies r and its body.
+func (b *readBatch) addRead(r *read) {
+	offset := len(b.bodies)
+	b.bodies = append(b.bodies, r.Body...)
+	b.reads = append(b.reads, *r)
+	b.reads[len(b.reads)-1].Body = b.bodies[offset:]
+}
+
+// finishBatch answers the reads, or fails them if barrierErr is not nil, and empties the batch.
+func (b *readBatch) finishBatch(flushQueue *rpc.FlushQueue, barrierErr error) {
+	if barrierErr != nil {
+		for index := range b.reads {
+			b.reads[index].failRequest(flushQueue, barrierErr)
+		}
+	} else {
+		for reads := range slices.Chunk(b.reads, maxReadsPerGroup) {
+			b.prefetchReads(reads)
+			b.answerReads(flushQueue, reads)
+		}
+	}
+	for _, reservation := range b.reservations {
+		b.executor.pendingReads.releaseReservation(reservation)
+	}
+	clear(b.reads)
+	if cap(b.bodies) > maxPooledBodyBytes {
+		b.bodies = nil
+	}
+	*b = readBatch{reads: b.reads[:0], bodies: b.bodies[:0], reservations: b.reservations[:0]}
+}
+
+// prefetchReads overlaps the cache misses of the reads' callers, keys and responses. It follows the pointers from
+// each caller to its permissions one level at a time.
+func (b *readBatch) prefetchReads(reads []read) {
+	keyHashes := make([]mvcc.KeyHash, 0, maxReadsPerGroup)
+	resolutions := make([]*auth.Resolution, 0, maxReadsPerGroup)
+	for index := range reads {
+		r := &reads[index]
+		if r.isPoint {
+			keyHashes = append(keyHashes, r.keyHash)
+		}
+		if r.stream == nil {
+			rpc.Prefetch(r.call)
+		} else if resolution := r.Caller.GetResolution(); resolution != nil {
+			cacheline.PrefetchValue(resolution)
+			resolutions = append(resolutions, resolution)
+		}
+	}
+	for _, resolution := range resolutions {
+		cacheline.PrefetchValue(&resolution.User.Access)
+	}
+	for _, resolution := range resolutions {
+		resolution.User.PrefetchRanges()
+	}
+	b.executor.node.Store.PrefetchKeys(keyHashes)
+}
+
+// answerReads evaluates reads, which are all unary or all of one message, on the poller. It passes on those that
+// exceed their budget.
+func (b *readBatch) answerReads(flushQueue *rpc.FlushQueue, reads []read) {
+	e := b.executor
+	query := e.queries.Get().(*fsm.Query)
+	defer e.queries.Put(query)
+	defer query.ReleaseResponse()
+	query.PinRevision()
+	options := fsm.QueryOptions{Header: e.node.GetQueryHeader(), Budget: inlineBudget}
+	isBatched := reads[0].stream != nil
+	if isBatched {
+		options.OmitsHeader = true
+		b.responseTime = clock.ReadMonotonic()
+	} else {
+		options.ValueReference = &b.value
+	}
+	for index := range reads {
+		r := &reads[index]
+		if isBatched && !b.beginBatchedRead(flushQueue, r, &options.Budget) {
+			continue
+		}
+		caller, err := e.access.ResolveCaller(r.getCaller())
+		if err != nil {
+			r.failRequest(flushQueue, err)
+			continue
+		}
+		options.SetCaller(caller)
+		response, err := []byte(nil), fsm.ErrOverBudget
+		if r.kind <= ReadTxn {
+			response, err = evaluateRead(query, &options, r.kind, r.Body)
+		}
+		if isBatched {
+			b.respondToBatchedRead(flushQueue, r, query, options.Header, response, err)
+		} else {
+			b.respondToUnaryRead(flushQueue, r, &options, response, err)
+		}
+	}
+}
+
+func evaluateRead(query *fsm.Query, options *fsm.QueryOptions, kind ReadKind, body []byte) ([]byte, error) {
+	switch kind {
+	case ReadRange, ReadLeasedKeys:
+		var request wire.RangeRequest
+		if err := request.Decode(body); err != nil {
+			return nil, err
+		}
+		if kind == ReadLeasedKeys {
+			return query.ReadLeasedKeys(options, &request)
+		}
+		return query.ReadRange(options, &request)
+	case ReadTxn:
+		txn := txnPool.Get().(*wire.TxnRequest)
+		defer txnPool.Put(txn)
+		if err := txn.Decode(body); err != nil {
+			return nil, err
+		}
+		return query.ReadTxn(options, txn)
+	case ReadTimeToLive:
+		includesKeys, _ := wire.DecodeInt(body, wire.TimeToLiveKeysField)
+		id, _ := wire.DecodeInt(body, wire.LeaseIDField)
+		return query.ReadTimeToLive(options, id, includesKeys != 0)
+	case ReadContenders:
+		var request coordinationpb.ListContendersRequest
+		if proto.Unmarshal(body, &request) != nil {
+			return nil, wire.ErrMalformed
+		}
+		return query.ReadContenders(options, &request)
+	default:
+		return query.ReadLeases(options)
+	}
+}
