@@ -79,6 +79,16 @@ func (m *testMachine) buildCommand(request proto.Message) []byte {
 		kind = command.KindBreak
 	case *coordinationpb.RaiseEpochRequest:
 		kind = command.KindRaiseEpoch
+	case *coordinationpb.SubmitRequest:
+		kind = command.KindSubmit
+	case *coordinationpb.ClaimRequest:
+		kind = command.KindClaim
+	case *coordinationpb.CompleteRequest:
+		kind = command.KindComplete
+	case *coordinationpb.ArriveRequest:
+		kind = command.KindArrive
+	case *coordinationpb.AddRequest:
+		kind = command.KindAdd
 	}
 	return command.Append(nil, kind, m.caller, marshalMessage(m.t, request))
 }

@@ -18,6 +18,9 @@ func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write,
 	if m.GetVersion() < VersionCoordination {
 		return Write{}, ErrUpgradeNotFinalized
 	}
+	if isPrimitiveKind(kind) {
+		return m.preparePrimitive(kind, message)
+	}
 	var err error
 	switch kind { //nolint:exhaustive // decodeCoordination decodes the other kinds.
 	case command.KindAcquire:

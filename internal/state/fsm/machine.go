@@ -127,6 +127,8 @@ type Machine struct {
 	txn      wire.TxnRequest
 	outcome  []byte
 	result   Result
+	// primitives belongs to the commands of work queues, barriers and counters.
+	primitives primitiveBuffers
 	// touchedNames lists the locks whose grant may have become due, and deletedHolderKeys the holders whose guard
 	// the open transaction must delete.
 	touchedNames      [][]byte
@@ -307,6 +309,8 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	case command.KindPut, command.KindTxn, command.KindAcquire, command.KindRelease, command.KindProclaim,
 		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall,
 		command.KindUpdateBinding:
+		return m.applyLimitedWrite(c)
+	case command.KindSubmit, command.KindClaim, command.KindComplete, command.KindArrive, command.KindAdd:
 		return m.applyLimitedWrite(c)
 	case command.KindDelete:
 		if c.Condition.Kind != 0 {

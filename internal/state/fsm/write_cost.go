@@ -79,6 +79,8 @@ func (m *Machine) applyLimitedWrite(c *command.Decoded) (err error) {
 	switch {
 	case c.Condition.Kind != 0:
 		err = m.applyConditionalWrite(c)
+	case isPrimitiveKind(c.Kind):
+		err = m.applyPrimitive(c)
 	case c.Kind >= command.KindAcquire:
 		err = m.applyCoordination(c)
 	case c.Kind == command.KindPut:

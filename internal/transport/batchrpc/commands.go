@@ -35,6 +35,9 @@ var commands = [KindLimit]*Command{
 	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
 	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
 
+	command.KindArrive: {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
+	command.KindAdd:    {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
+
 	command.KindJoinLockCall:  {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
 	command.KindUpdateBinding: {Method: bindingpb.Bindings_Update_FullMethodName},
 }

@@ -1,0 +1,157 @@
+package fsm
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/state/coord"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/wire"
+)
+
+// A barrier has no state but its keys. See journal/barriers-and-counters.md.
+
+// barrierKeys holds the keys of one arrival. Its buffers are reused.
+type barrierKeys struct {
+	// open is NAME/open, a counter of the open generations.
+	open []byte
+	// tally puts NAME/arrived/<generation>/, whose value is <arrived count>/<participant count>.
+	tally wire.PutRequest
+	// arrival puts the key of tally, followed by the participant. All such keys are below end.
+	arrival wire.PutRequest
+	end     []byte
+}
+
+func (k *barrierKeys) formatKeys(request *wire.ArriveRequest) {
+	k.open = append(append(k.open[:0], request.Name...), "/open"...)
+	prefix := append(append(k.tally.Key[:0], request.Name...), "/arrived/"...)
+	prefix = strconv.AppendUint(prefix, request.Generation, 10)
+	k.end = append(append(k.end[:0], prefix...), '/'+1)
+	k.tally.Key = append(prefix, '/') //nolint:gocritic // prefix is the buffer of that key.
+	k.arrival.Key = append(append(k.arrival.Key[:0], k.tally.Key...), request.Participant...)
+}
+
+func decodeArrive(request *wire.ArriveRequest, message []byte) error {
+	if err := request.Decode(message); err != nil {
+		return err
+	}
+	err := cmp.Or(checkIdentifier("name", request.Name), checkIdentifier("participant", request.Participant))
+	if err == nil && request.ParticipantCount < 1 {
+		return status.Errorf(codes.InvalidArgument, "quorate: participant_count is %d, expected at least 1",
+			request.ParticipantCount)
+	}
+	return err
+}
+
+func (m *Machine) applyArrive(message []byte) error {
+	e := &m.executor
+	var request wire.ArriveRequest
+	if err := decodeArrive(&request, message); err != nil {
+		return err
+	}
+	if !coord.CanUseQueue(e.access, request.Name) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	keys := &m.primitives.barrierKeys
+	keys.formatKeys(&request)
+	record := m.store.GetUncommitted(keys.open)
+	openCount, err := parseCounter(&record)
+	var arrivedCount int64
+	switch {
+	case err != nil:
+	case openCount < 0:
+		err = newCounterError("the key %.256q has the value %d, expected at least 0", keys.open, openCount)
+	case request.Generation > uint64(openCount):
+		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_GENERATION_AHEAD}
+		err = failure.NewError("quorate: generation is %d, but generation %d of the barrier is not open yet",
+			request.Generation, openCount)
+	case request.Generation == uint64(openCount):
+		arrivedCount, err = m.recordArrival(keys, request.ParticipantCount)
+	}
+	if err != nil {
+		return err
+	}
+	e.appendHeader(m.store.GetRevision())
+	if e.isResponding {
+		e.response = wire.AppendBool(e.response, wire.ArriveIsOpenField, arrivedCount == 0)
+		e.response = wire.AppendInt(e.response, wire.ArriveArrivedCountField, arrivedCount)
+	}
+	return nil
+}
+
+// parseTally returns zeros if value is not <arrived count>/<participant count>.
+func parseTally(value []byte) (arrivedCount, participantCount int64) {
+	if len(value) > 2*maxCounterBytes {
+		return 0, 0
+	}
+	arrivedText, participantText, _ := bytes.Cut(value, []byte("/"))
+	arrivedCount, arrivedErr := strconv.ParseInt(string(arrivedText), 10, 64)
+	participantCount, participantErr := strconv.ParseInt(string(participantText), 10, 64)
+	if arrivedErr != nil || participantErr != nil || arrivedCount < 1 || participantCount <= arrivedCount {
+		return 0, 0
+	}
+	return arrivedCount, participantCount
+}
+
+// recordArrival returns the number of arrivals in the current generation, or 0 if it has opened that.
+func (m *Machine) recordArrival(keys *barrierKeys, participantCount int64) (arrivedCount int64, err error) {
+	transaction := m.store.Begin()
+	previousCount, statedCount := parseTally(m.store.GetUncommitted(keys.tally.Key).Value)
+	if statedCount != 0 && statedCount != participantCount {
+		return 0, newMismatchError("participant_count is %d, but the earlier arrivals of the generation stated %d",
+			participantCount, statedCount)
+	}
+	_, isRepeated := transaction.Get(keys.arrival.Key)
+	if isRepeated && statedCount != 0 {
+		return previousCount, nil
+	}
+	if statedCount == 0 || previousCount+1 == participantCount {
+		// Users can delete arrivals and write the tally, so only a count of the keys opens a generation.
+		previousCount = transaction.Count(mvcc.GetNextKey(keys.tally.Key), keys.end)
+		m.totalCost += rangeSearchCost
+	}
+	arrivedCount = previousCount
+	if !isRepeated {
+		arrivedCount++
+	}
+	if arrivedCount >= participantCount {
+		return 0, m.openGeneration(keys, previousCount)
+	}
+	if _, err := m.beginCheckedPut(&keys.arrival); err != nil {
+		return 0, err
+	}
+	keys.tally.Value = append(strconv.AppendInt(keys.tally.Value[:0], arrivedCount, 10), '/')
+	keys.tally.Value = strconv.AppendInt(keys.tally.Value, participantCount, 10)
+	m.executor.executePut(&keys.tally)
+	m.executor.executePut(&keys.arrival)
+	transaction.Commit()
+	m.totalCost += operationCost
+	return arrivedCount, nil
+}
+
+// openGeneration raises NAME/open and deletes the arrivals, of which there are keyCount, in one revision.
+func (m *Machine) openGeneration(keys *barrierKeys, keyCount int64) error {
+	e := &m.executor
+	put, _, err := m.buildCounterPut(keys.open, 1)
+	if err == nil && keyCount == 0 {
+		// Any other opening frees more than it adds, so no quota refuses it.
+		_, err = m.beginCheckedPut(put)
+	}
+	if err != nil {
+		return err
+	}
+	e.transaction = m.store.Begin()
+	e.executePut(put)
+	e.executeSilently(func() { e.executeDelete(&wire.DeleteRequest{Key: keys.tally.Key, End: keys.end}) })
+	// The audit log is for the deletions of users' data.
+	e.deletions.KeyCount = 0
+	m.commitWrite(e.transaction)
+	m.totalCost += getRangeDeleteCost(keyCount)
+	return nil
+}
