@@ -36,8 +36,7 @@ type jsonConn struct {
 }
 
 func (c jsonConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	name := strings.NewReplacer("RaiseEpoch", "raise_epoch", "ListContenders",
-		"list_contenders").Replace(path.Base(method))
+	name := regexp.MustCompile(`\B[A-Z]`).ReplaceAllString(path.Base(method), "_$0")
 	body, err := protojson.Marshal(request.(proto.Message))
 	if err != nil {
 		return err

@@ -41,6 +41,10 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 			call.Fail(flushQueue, err)
 		default:
 			header = copyHeader(header, max(header.Revision, w.grantRevision))
+			if isAnyWaiterKey(w.key) {
+				go s.replyWithHolder(w, header)
+				return
+			}
 			// WaitResponse has the same encoding.
 			encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
 			call.Reply(flushQueue, encoded)
@@ -49,14 +53,19 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 	w.beginWaiting(flushQueue, request.Token, 0, nil)
 }
 
+func newLostError(w *waiter) error {
+	failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_CONTENDER_LOST}
+	return failure.NewError("quorate: the key %.256q is no waiting or granted contender with the token %d",
+		w.key, w.token)
+}
+
 // failLostWaiter tells a lost contender from a cluster that has none yet, which a read of the key cannot.
 func (s *Service) failLostWaiter(w *waiter) {
 	request := &coordinationpb.ListContendersRequest{Name: []byte(layout.ParseName(w.key)), Limit: 1, OmitValues: true}
 	ctx := rpc.WithCallInfo(context.Background(), w.info)
 	_, err := coordinationpb.NewCoordinationClient(s.conn).ListContenders(ctx, request)
 	if coordinationpb.GetFailure(err).GetReason() != coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED {
-		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_CONTENDER_LOST}
-		err = failure.NewError("quorate: the key %.256q is no waiting or granted contender with the token %d", w.key, w.token)
+		err = newLostError(w)
 	}
 	var flushQueue rpc.FlushQueue
 	w.call.Fail(&flushQueue, err)

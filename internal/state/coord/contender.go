@@ -1,6 +1,7 @@
 // Package coord holds the queues of locks and elections. A contender is a key on a lease, so most of this package is an
-// index of the store. Only each contender's Origin, the backlog of grants and Table.RangeLossRevision are state of its
-// own. Nothing here is safe for concurrent use, unless it says otherwise.
+// index of the store. Only each contender's Origin, the groups, the name sets, the backlog of grants and
+// Table.RangeLossRevision are state of its own.
+// Nothing here is safe for concurrent use, unless it says otherwise.
 package coord
 
 import (
@@ -15,12 +16,14 @@ import (
 	"quorate/internal/state/auth"
 )
 
-// The forms of contenders. Apply grants those of FormCoordination and FormServiceCall, and never writes the others.
+// The forms of contenders. Apply never writes those of FormClientKey and FormTryLock, and grants the others.
 const (
 	FormCoordination = coordinationpb.ContenderForm_CONTENDER_FORM_COORDINATION
 	FormServiceCall  = coordinationpb.ContenderForm_CONTENDER_FORM_SERVICE_CALL
 	FormClientKey    = coordinationpb.ContenderForm_CONTENDER_FORM_CLIENT_KEY
 	FormTryLock      = coordinationpb.ContenderForm_CONTENDER_FORM_TRY_LOCK
+	FormAnyWaiter    = coordinationpb.ContenderForm_CONTENDER_FORM_ANY_WAITER
+	FormWorker       = coordinationpb.ContenderForm_CONTENDER_FORM_WORKER
 )
 
 // Origin is the replicated state of a contender that its record does not hold.
@@ -31,11 +34,16 @@ type Origin struct {
 	CreateTime time.Duration
 	// BreakDeadline is the log time at which a marked contender is deleted, or 0.
 	BreakDeadline time.Duration
-	Form          coordinationpb.ContenderForm
+	Share         Share
+	// Set is nil except for FormAnyWaiter. Its encoding is the contender's name.
+	Set  *NameSet
+	Form coordinationpb.ContenderForm
 	// ChecksLoss means that the creator checks the loss revision of each renewal.
 	ChecksLoss bool
 	// IsShared means that a client other than the creator may use the key as its lock.
 	IsShared bool
+	// IsAdmitted means that this member of a group got its part of the name before the group's grant.
+	IsAdmitted bool
 }
 
 // Contender is a key in the queue of a name. Only Table modifies it. Origin, Key and Token never change,
@@ -46,12 +54,14 @@ type Contender struct {
 	// Token is the create revision of Key.
 	Token int64
 	Lease int64
+	// Group may be nil.
+	Group *Group
 	// State is 0 for FormClientKey.
 	State        kv.ContenderState
 	nameLength   int32
 	grantedIndex int
 	queue        *queue
-	// previous and next link the contenders of FormCoordination of one name, in no particular order.
+	// previous and next link the contenders of one name and Class, in no particular order.
 	previous *Contender
 	next     *Contender
 }
@@ -76,8 +86,17 @@ func (c *Contender) IsAcquiredHolder() bool {
 	return c != nil && c.Form == FormCoordination && c.State != kv.ContenderWaiting
 }
 
-// ObservesMark reports whether every client that can hold the lock through c learns of a mark within one renewal.
-func (c *Contender) ObservesMark() bool { return c.ChecksLoss && !c.IsShared }
+// ObservesMark reports whether every client that can hold the lock through the contender learns of a mark within
+// one renewal.
+func (o *Origin) ObservesMark() bool { return o.ChecksLoss && !o.IsShared }
+
+// GetGroupSize returns the number of contenders that end with c, including c.
+func (c *Contender) GetGroupSize() int {
+	if c.Group == nil {
+		return 1
+	}
+	return len(c.Group.Members)
+}
 
 // GetPosition returns the position of c in its queue, and among the contenders of its lease.
 func (c *Contender) GetPosition() Position { return Position{c.Token, c.Key} }

@@ -74,6 +74,12 @@ func (l *list) insertContender(contender *Contender) {
 	}
 }
 
+// replaceContender replaces the contender at the same position, which must be present.
+func (l *list) replaceContender(contender *Contender) {
+	index, _ := l.findIndex(contender.GetPosition())
+	l.entries[index].contender = contender
+}
+
 // removeContender removes contender, which must be present.
 func (l *list) removeContender(contender *Contender) {
 	index, _ := l.findIndex(contender.GetPosition())

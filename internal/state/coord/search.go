@@ -2,6 +2,7 @@ package coord
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 
 	"quorate/internal/kv"
@@ -9,8 +10,17 @@ import (
 
 // Find returns the contender of which record is a version, or nil.
 func (t *Table) Find(record *kv.KeyValue) *Contender {
-	if owner := t.queues[string(ParseName(record.Key))]; owner != nil {
-		return owner.findContender(Position{record.CreateRevision, record.Key})
+	name := ParseName(record.Key)
+	position := Position{record.CreateRevision, record.Key}
+	if owner := t.queues[string(name)]; owner != nil {
+		if contender := owner.findContender(position); contender != nil {
+			return contender
+		}
+	}
+	for _, owner := range t.retired[string(name)] {
+		if contender := owner.findContender(position); contender != nil {
+			return contender
+		}
 	}
 	return nil
 }
@@ -26,7 +36,15 @@ func (t *Table) FindFirst(name []byte) *Contender {
 // FindAcquired returns any contender of FormCoordination for name, or nil.
 func (t *Table) FindAcquired(name []byte) *Contender {
 	if owner := t.queues[string(name)]; owner != nil {
-		return owner.acquired
+		return cmp.Or(owner.heads[ClassExclusive], owner.heads[ClassShare])
+	}
+	return nil
+}
+
+// FindInClass returns any contender of class for name, or nil.
+func (t *Table) FindInClass(name []byte, class Class) *Contender {
+	if owner := t.queues[string(name)]; owner != nil {
+		return owner.heads[class]
 	}
 	return nil
 }

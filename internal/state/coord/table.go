@@ -3,6 +3,7 @@ package coord
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -14,18 +15,12 @@ import (
 
 const treeDegree = 16
 
-// queue holds the contenders of one name, of which it has at least one.
-type queue struct {
-	list
-	name string
-	// acquired starts the links of the contenders of FormCoordination, or is nil.
-	acquired *Contender
-}
-
 // Table indexes all contenders. After a large range delete it also holds deleted ones, until the store has visited
 // their keys. Those differ between replicas, so its user must check each result against the store.
 type Table struct {
 	queues map[string]*queue
+	// retired holds the queues of RetireQueue.
+	retired map[string][]*queue
 	// names holds the keys of queues, for ranges.
 	names   *btree.BTreeG[string]
 	byLease map[int64]*list
@@ -37,6 +32,8 @@ type Table struct {
 	granted       []*Contender
 	acquiredCount int
 
+	Groups   Groups
+	NameSets NameSets
 	// Backlog holds the names whose grant is due.
 	Backlog Backlog
 	// RangeLossRevision is that of the last range delete whose contenders were too many to be visited.
@@ -81,6 +78,9 @@ func (t *Table) clearState() {
 	t.byLease = map[int64]*list{}
 	t.moved = btree.NewG(treeDegree, isBeforeByLeaseAndName)
 	t.marked = btree.NewG(treeDegree, isBeforeByDeadline)
+	t.retired = map[string][]*queue{}
+	t.Groups = newGroups()
+	t.NameSets = newNameSets()
 	t.granted = nil
 	t.acquiredCount = 0
 	t.Backlog = Backlog{}
@@ -90,16 +90,38 @@ func (t *Table) clearState() {
 }
 
 // IsEmpty reports whether the table has no contender.
-func (t *Table) IsEmpty() bool { return len(t.queues) == 0 }
+func (t *Table) IsEmpty() bool { return len(t.queues) == 0 && len(t.retired) == 0 }
 
 // HasAcquired reports whether the table has a contender of FormCoordination.
 func (t *Table) HasAcquired() bool { return t.acquiredCount > 0 }
 
-// Insert adds contender, which must be absent.
+// Insert adds contender, which must be absent, and its Set.
 func (t *Table) Insert(contender *Contender) {
+	if contender.Set != nil && t.NameSets.FindByID(contender.Set.ID) == nil {
+		t.NameSets.addSet(contender.Set)
+	}
 	t.insertByName(contender)
 	t.insertByLease(contender)
-	t.countState(contender.State, 1)
+	t.indexOrigin(contender)
+}
+
+// Remove deletes contender, which must be present, and its Set unless another contender has that.
+func (t *Table) Remove(contender *Contender) {
+	owner := contender.queue
+	t.removeByName(contender)
+	t.removeByLease(contender)
+	t.unindexOrigin(contender)
+	if contender.Set != nil && !owner.isRetired && owner.heads[ClassAnyWaiter] == nil {
+		t.NameSets.removeSet(contender.Set)
+	}
+}
+
+// indexOrigin adds contender to all that depends on its Origin, except for its queue.
+func (t *Table) indexOrigin(contender *Contender) {
+	if contender.Form == FormCoordination {
+		t.acquiredCount++
+	}
+	t.countState(contender, 1)
 	if contender.BreakDeadline != 0 {
 		t.marked.ReplaceOrInsert(contender)
 	}
@@ -109,11 +131,11 @@ func (t *Table) Insert(contender *Contender) {
 	}
 }
 
-// Remove deletes contender, which must be present.
-func (t *Table) Remove(contender *Contender) {
-	t.removeByName(contender)
-	t.removeByLease(contender)
-	t.countState(contender.State, -1)
+func (t *Table) unindexOrigin(contender *Contender) {
+	if contender.Form == FormCoordination {
+		t.acquiredCount--
+	}
+	t.countState(contender, -1)
 	if contender.BreakDeadline != 0 {
 		t.marked.Delete(contender)
 	}
@@ -136,24 +158,41 @@ func (t *Table) insertByName(contender *Contender) {
 		t.names.ReplaceOrInsert(owner.name)
 	}
 	owner.insertContender(contender)
-	contender.queue = owner
-	if contender.Form == FormCoordination {
-		owner.linkAcquired(contender)
-		t.acquiredCount++
-	}
+	owner.linkContender(contender)
 }
 
 func (t *Table) removeByName(contender *Contender) {
 	owner := contender.queue
-	contender.queue = nil
+	owner.unlinkContender(contender)
 	owner.removeContender(contender)
-	if contender.Form == FormCoordination {
-		owner.unlinkAcquired(contender)
-		t.acquiredCount--
+	switch {
+	case !owner.isEmpty():
+	case !owner.isRetired:
+		t.unlistQueue(owner)
+	case len(t.retired[owner.name]) == 1:
+		delete(t.retired, owner.name)
+	default:
+		t.retired[owner.name] = slices.DeleteFunc(t.retired[owner.name], (*queue).isEmpty)
 	}
-	if owner.isEmpty() {
-		delete(t.queues, owner.name)
-		t.names.Delete(owner.name)
+}
+
+func (t *Table) unlistQueue(owner *queue) {
+	delete(t.queues, owner.name)
+	t.names.Delete(owner.name)
+}
+
+// RetireQueue hides the queue of contender from all searches by name, if all its tokens are below revision, at which
+// a range delete has deleted its keys. It takes constant time. Find and Remove still work for its contenders.
+func (t *Table) RetireQueue(contender *Contender, revision int64) {
+	owner := contender.queue
+	if owner.isRetired || owner.entries[len(owner.entries)-1].token >= revision {
+		return
+	}
+	owner.isRetired = true
+	t.unlistQueue(owner)
+	t.retired[owner.name] = append(t.retired[owner.name], owner)
+	if waiter := owner.heads[ClassAnyWaiter]; waiter != nil {
+		t.NameSets.removeSet(waiter.Set)
 	}
 }
 
@@ -180,27 +219,6 @@ func (t *Table) removeByLease(contender *Contender) {
 	}
 }
 
-func (q *queue) linkAcquired(contender *Contender) {
-	contender.next = q.acquired
-	if q.acquired != nil {
-		q.acquired.previous = contender
-	}
-	q.acquired = contender
-}
-
-func (q *queue) unlinkAcquired(contender *Contender) {
-	if contender.next != nil {
-		contender.next.previous = contender.previous
-	}
-	if contender.previous != nil {
-		contender.previous.next = contender.next
-	} else {
-		q.acquired = contender.next
-	}
-	contender.previous = nil
-	contender.next = nil
-}
-
 // SetLease records that contender was attached to leaseID.
 func (t *Table) SetLease(contender *Contender, leaseID int64) {
 	t.removeByLease(contender)
@@ -210,25 +228,37 @@ func (t *Table) SetLease(contender *Contender, leaseID int64) {
 
 // SetState records that contender was granted or marked.
 func (t *Table) SetState(contender *Contender, state kv.ContenderState) {
-	t.countState(contender.State, -1)
+	t.countState(contender, -1)
+	contender.queue.leaveAdmission(contender)
 	contender.State = state
-	t.countState(state, 1)
+	contender.queue.enterAdmission(contender)
+	t.countState(contender, 1)
 }
 
 // ReplaceOrigin replaces contender by a copy with origin, and returns that.
 func (t *Table) ReplaceOrigin(contender *Contender, origin Origin) *Contender {
-	t.Remove(contender)
-	replacement := *contender
+	owner := contender.queue
+	owner.unlinkContender(contender)
+	t.unindexOrigin(contender)
+	replacement := new(Contender)
+	*replacement = *contender
 	replacement.Origin = origin
-	t.Insert(&replacement)
-	return &replacement
+	owner.replaceContender(replacement)
+	owner.linkContender(replacement)
+	t.indexOrigin(replacement)
+	t.byLease[contender.Lease].replaceContender(replacement)
+	if contender.isMoved() {
+		t.moved.ReplaceOrInsert(replacement)
+	}
+	return replacement
 }
 
-func (t *Table) countState(state kv.ContenderState, change int64) {
-	switch state {
-	case kv.ContenderWaiting:
+// countState omits a granted contender of FormAnyWaiter, because the other member of its group is the holder.
+func (t *Table) countState(contender *Contender, change int64) {
+	switch {
+	case contender.State == kv.ContenderWaiting:
 		t.waiterCount.Add(change)
-	case kv.ContenderGranted, kv.ContenderBroken:
+	case contender.State != 0 && contender.Form != FormAnyWaiter:
 		t.holderCount.Add(change)
 	}
 }

@@ -79,6 +79,7 @@ func (m *Machine) EndFormerLocks(delay time.Duration) {
 		transaction.DeleteRange(stored.Key, nil, func(kv.KeyValue) {})
 	}
 	transaction.Commit()
+	m.locks.Groups.Clear()
 	m.recreateKeys(retainedKeys)
 	m.makeLeasesUnrenewable()
 	m.origin.Store(&Origin{AncestorIDs: m.GetOrigin().AncestorIDs, DelayEnd: m.GetLogTime() + delay})

@@ -69,6 +69,10 @@ func (m *testMachine) buildCommand(request proto.Message) []byte {
 		kind = command.KindUpdateBinding
 	case *coordinationpb.AcquireRequest:
 		kind = command.KindAcquire
+	case *coordinationpb.AcquireAllRequest:
+		kind = command.KindAcquireAll
+	case *coordinationpb.AcquireAnyRequest:
+		kind = command.KindAcquireAny
 	case *coordinationpb.ReleaseRequest:
 		kind = command.KindRelease
 	case *coordinationpb.ProclaimRequest:

@@ -28,9 +28,9 @@ func (m *Machine) applyBreak(request *coordinationpb.BreakRequest) (proto.Messag
 	if record.Version == 0 {
 		return new(coordinationpb.BreakResponse), nil
 	}
-	holder := describeContender(request.Name, &record, coord.FormTryLock, kv.ContenderGranted)
+	holder := describeTryLock(&record)
 	if contender != nil {
-		holder = describeContender(request.Name, &record, contender.Form, m.getEffectiveState(contender))
+		holder = describeContender(contender, &record, m.getEffectiveState(contender))
 	}
 	deadline := m.GetLogTime()
 	switch {
@@ -63,8 +63,13 @@ func (m *Machine) applyBreak(request *coordinationpb.BreakRequest) (proto.Messag
 // the contender is nil.
 func (m *Machine) findHolder(name []byte, token int64) (*coord.Contender, kv.KeyValue) {
 	first := m.findFirstContender(name)
-	if first != nil && first.Token == token && m.getEffectiveState(first) != kv.ContenderWaiting {
-		return first, m.store.GetUncommitted(first.Key)
+	for contender := range m.locks.ScanQueue(name, coord.Position{Token: token}) {
+		if contender.Token != token {
+			break
+		}
+		if !m.removeIfDeleted(contender) && m.getEffectiveState(contender) != kv.ContenderWaiting {
+			return contender, m.store.GetUncommitted(contender.Key)
+		}
 	}
 	if record := m.store.GetUncommitted(name); record.CreateRevision == token && isTryLock(&record, first) {
 		return nil, record
@@ -97,15 +102,19 @@ func getClientKeyState(contender, first *coord.Contender, source keySource) kv.C
 	return kv.ContenderGranted
 }
 
-// listLockKeys returns holderKey and, unless contender is nil, its guard and check marker if they exist.
-func (m *Machine) listLockKeys(contender *coord.Contender, holderKey []byte) [][]byte {
-	keys := [][]byte{holderKey}
+// listLockKeys returns holderKey if contender is nil, and otherwise the key, the guard and the check marker of each
+// member of its group, as far as they exist.
+func (m *Machine) listLockKeys(contender *coord.Contender, holderKey []byte) (keys [][]byte) {
 	if contender == nil {
-		return keys
+		return [][]byte{holderKey}
 	}
-	for _, key := range [][]byte{contender.GetName(), coord.FormatCheckMarker(holderKey)} {
-		if record := m.store.GetUncommitted(key); record.Lease != 0 && bytes.Equal(record.Value, holderKey) {
-			keys = append(keys, key)
+	members, _ := m.listMembers(contender)
+	for _, member := range members {
+		keys = append(keys, member.Key)
+		for _, key := range [][]byte{member.GetName(), coord.FormatCheckMarker(member.Key)} {
+			if record := m.store.GetUncommitted(key); record.Lease != 0 && bytes.Equal(record.Value, member.Key) {
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys
@@ -135,14 +144,19 @@ func (m *Machine) hasOtherKeys(target *lease.Lease, lockKeys [][]byte) bool {
 	return otherCount > 0
 }
 
-// markContender tells a holder to release its lock, and returns the log time at which it is deleted otherwise.
+// markContender tells a holder to release its group, and returns the log time at which that is deleted otherwise.
 // Every later renewal reports the mark, so the holder's own deadline is before that time.
 func (m *Machine) markContender(contender *coord.Contender) time.Duration {
-	origin := contender.Origin
-	origin.BreakDeadline = m.leases.Find(contender.Lease).GetRenewedDeadline(m.GetLogTime())
-	m.recordLoss(contender.Lease)
-	m.totalCost += m.putContenderState(m.replaceOrigin(contender, origin), kv.ContenderBroken)
-	return origin.BreakDeadline
+	deadline := m.leases.Find(contender.Lease).GetRenewedDeadline(m.GetLogTime())
+	members, _ := m.listMembers(contender)
+	for index, member := range members {
+		origin := member.Origin
+		origin.BreakDeadline = deadline
+		m.recordLoss(member.Lease)
+		members[index] = m.replaceOrigin(member, origin)
+	}
+	m.totalCost += m.putContenderStates(kv.ContenderBroken, members...)
+	return deadline
 }
 
 // shareContender records that a client which sees no mark may use contender, which it replaces in the table.

@@ -74,7 +74,8 @@ func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest)
 	contender, record := m.findContender(put.Key)
 	var err error
 	if record.Version == 0 {
-		contender, err = m.createContender(&put, coord.Origin{Form: coord.FormServiceCall, User: string(c.Name)})
+		origin := coord.Origin{Form: coord.FormServiceCall, User: string(c.Name)}
+		contender, err = m.createContender(&put, origin, m.getInitialState(request.Name, &origin))
 	} else {
 		put.IgnoresValue = request.KeepsValue
 		contender, err = m.shareCallKey(contender, &record, &put)
@@ -99,7 +100,8 @@ func (m *Machine) shareCallKey(
 	contender *coord.Contender, record *kv.KeyValue, put *wire.PutRequest,
 ) (*coord.Contender, error) {
 	switch {
-	case contender == nil || contender.Lease != put.Lease || contender.Form == coord.FormCoordination:
+	case contender == nil || contender.Lease != put.Lease ||
+		(contender.Form != coord.FormServiceCall && contender.Form != coord.FormClientKey):
 		return nil, NewForeignKeyError(put.Key)
 	case m.hasTiedContender(contender):
 		return nil, NewTiedKeyError(put.Key)

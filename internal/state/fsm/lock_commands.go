@@ -47,9 +47,26 @@ func (m *Machine) applyCoordination(c *command.Decoded) error {
 	if c.Kind == command.KindRelease {
 		return m.applyRelease(c)
 	}
-	request, err := decodeCoordination(c.Kind, c.Request)
+	response, err := m.applyGeneratedCommand(c)
 	if err != nil {
 		return err
+	}
+	m.executor.appendHeader(m.store.GetRevision())
+	m.executor.appendMessageFields(response)
+	return nil
+}
+
+// applyGeneratedCommand applies a command whose response is a generated message.
+func (m *Machine) applyGeneratedCommand(c *command.Decoded) (proto.Message, error) {
+	if c.Kind == command.KindAcquireAll {
+		return m.applyAcquireAll(c)
+	}
+	if c.Kind == command.KindAcquireAny {
+		return m.applyAcquireAny(c)
+	}
+	request, err := decodeCoordination(c.Kind, c.Request)
+	if err != nil {
+		return nil, err
 	}
 	var response proto.Message
 	switch request := request.(type) {
@@ -66,12 +83,7 @@ func (m *Machine) applyCoordination(c *command.Decoded) error {
 	case *bindingpb.UpdateBindingRequest:
 		response, err = m.applyBindingUpdate(request)
 	}
-	if err != nil {
-		return err
-	}
-	m.executor.appendHeader(m.store.GetRevision())
-	m.executor.appendMessageFields(response)
-	return nil
+	return response, err
 }
 
 func (e *executor) appendMessageFields(message proto.Message) {
@@ -178,7 +190,7 @@ func (m *Machine) applyAcquire(c *command.Decoded) error {
 	m.beginLossRevision(target, previousRevision)
 	if e.isResponding {
 		record := m.store.GetUncommitted(contender.Key)
-		e.response = wire.AppendAcquiredContender(e.response, &record, int64(contender.Form))
+		e.response = wire.AppendAcquiredContender(e.response, &record, int64(contender.Form), request)
 	}
 	return nil
 }
@@ -186,30 +198,37 @@ func (m *Machine) applyAcquire(c *command.Decoded) error {
 // findOrCreateAcquired returns nil if IsOnlyIfFree prevents the creation.
 func (m *Machine) findOrCreateAcquired(c *command.Decoded) (*coord.Contender, error) {
 	request := &c.Acquire
+	share := coord.Share{Capacity: request.Capacity, Weight: request.Weight}
 	existing, record := m.findContender(c.Put.Key)
-	if existing != nil && existing.Form == coord.FormCoordination && existing.Lease == request.Lease {
+	if existing == nil || existing.Form != coord.FormCoordination || existing.Lease != request.Lease {
+		existing = m.findMovedAcquired(request.Name, request.Lease)
+	}
+	switch {
+	case existing == nil && record.Version == 0:
+	case existing == nil || existing.Group != nil:
+		return nil, errKeyExists
+	case existing.Share != share:
+		return nil, errOtherShare
+	default:
 		return existing, nil
 	}
-	if m.locks.HasMoved() {
-		if moved := m.findMovedAcquired(request.Name, request.Lease); moved != nil {
-			return moved, nil
-		}
-	}
-	if record.Version != 0 {
-		return nil, errKeyExists
-	}
-	if err := m.checkRestoreDelay(); err != nil {
+	if err := cmp.Or(m.checkCapacity(request.Name, share), m.checkRestoreDelay()); err != nil {
 		return nil, err
 	}
 	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.Name), ChecksLoss: request.ChecksLossRevision}
-	if request.IsOnlyIfFree && !m.isFree(request.Name, &origin) {
+	origin.Share = share
+	state := m.getInitialState(request.Name, &origin)
+	if request.IsOnlyIfFree && state != kv.ContenderGranted {
 		return nil, nil //nolint:nilnil // The response has no contender.
 	}
-	return m.createContender(&c.Put, origin)
+	return m.createContender(&c.Put, origin, state)
 }
 
 // findMovedAcquired returns a contender of Acquire for name that was moved to leaseID, or nil.
 func (m *Machine) findMovedAcquired(name []byte, leaseID int64) *coord.Contender {
+	if !m.locks.HasMoved() {
+		return nil
+	}
 	for moved := range m.skipDeleted(m.locks.ScanMoved(name, leaseID, coord.Position{})) {
 		if moved.Form == coord.FormCoordination {
 			return moved
@@ -218,9 +237,11 @@ func (m *Machine) findMovedAcquired(name []byte, leaseID int64) *coord.Contender
 	return nil
 }
 
-// isFree reports whether a new contender with origin is granted at once.
-func (m *Machine) isFree(name []byte, origin *coord.Origin) bool {
-	return m.findFirstContender(name) == nil && !m.isDelayedByTryLock(name, origin)
+func (m *Machine) getInitialState(name []byte, origin *coord.Origin) kv.ContenderState {
+	if m.isFree(name, origin) {
+		return kv.ContenderGranted
+	}
+	return kv.ContenderWaiting
 }
 
 // beginCheckedPut opens the executor's transaction, and applies the limits of a client's put to request.
@@ -239,37 +260,50 @@ func (m *Machine) putContender(transaction *mvcc.Transaction, request *wire.PutR
 	m.accountForPut(request, &previous)
 }
 
-// createContender commits request, whose key is that of coord.FormatKey and is absent. It runs in applyLimitedWrite.
-func (m *Machine) createContender(request *wire.PutRequest, origin coord.Origin) (*coord.Contender, error) {
+// putNewContender executes request, whose key is that of coord.FormatKey and is absent, and adds it to the table.
+func (m *Machine) putNewContender(
+	transaction *mvcc.Transaction, request *wire.PutRequest, origin coord.Origin, state kv.ContenderState,
+) *coord.Contender {
+	m.putContender(transaction, request, state)
+	record := kv.KeyValue{
+		Key: request.Key, Lease: request.Lease, ContenderState: state, CreateRevision: transaction.GetRevision(),
+	}
+	origin.CreateTime = m.GetLogTime()
+	contender := coord.NewContender(&record, origin)
+	m.insertContender(contender)
+	m.hashOrigin(contender)
+	return contender
+}
+
+// createContender checks and commits putNewContender. It runs in applyLimitedWrite.
+func (m *Machine) createContender(
+	request *wire.PutRequest, origin coord.Origin, state kv.ContenderState,
+) (*coord.Contender, error) {
 	transaction, err := m.beginCheckedPut(request)
 	if err != nil {
 		return nil, err
 	}
-	record := kv.KeyValue{Key: request.Key, Lease: request.Lease, ContenderState: kv.ContenderWaiting}
-	if m.isFree(coord.ParseName(request.Key), &origin) {
-		record.ContenderState = kv.ContenderGranted
-	}
-	m.putContender(transaction, request, record.ContenderState)
-	record.CreateRevision = transaction.Commit()
-	origin.CreateTime = m.GetLogTime()
-	contender := coord.NewContender(&record, origin)
-	m.locks.Insert(contender)
-	m.hashOrigin(contender)
-	if contender.State == kv.ContenderGranted {
+	contender := m.putNewContender(transaction, request, origin, state)
+	transaction.Commit()
+	if state == kv.ContenderGranted {
 		m.countGrant(contender)
 	}
 	return contender, nil
 }
 
-// rewriteContender commits request, which names the key of contender and keeps its state. A guard follows the lease.
-// It runs in applyLimitedWrite.
-func (m *Machine) rewriteContender(contender *coord.Contender, request *wire.PutRequest) error {
-	transaction, err := m.beginCheckedPut(request)
+// rewriteContenders commits puts, each of which names the key of the same element of contenders and keeps its state.
+// A guard follows the lease. It runs in applyLimitedWrite.
+func (m *Machine) rewriteContenders(contenders []*coord.Contender, puts []wire.PutRequest) error {
+	transaction, err := m.beginCheckedPuts(puts)
 	if err != nil {
 		return err
 	}
-	m.putContender(transaction, request, contender.State)
-	if request.Lease != contender.Lease {
+	for index, contender := range contenders {
+		request := &puts[index]
+		m.putContender(transaction, request, contender.State)
+		if request.Lease == contender.Lease {
+			continue
+		}
 		m.locks.SetLease(contender, request.Lease)
 		if contender.IsAcquiredHolder() && m.hasGuard(contender.Key) {
 			m.putGuard(transaction, contender)
@@ -312,12 +346,24 @@ func (m *Machine) releaseContender(request *wire.ReleaseRequest) kv.ContenderSta
 	}
 	state := m.getEffectiveState(contender)
 	transaction := m.store.Begin()
+	m.deleteReleased(transaction, contender)
+	if contender.Group != nil {
+		// commitWrite deletes the members that a put has moved to another lease, for which that is a loss.
+		for _, member := range m.listExistingMembers(contender.Group) {
+			if member.Lease == request.Lease {
+				m.deleteReleased(transaction, member)
+			}
+		}
+	}
+	m.commitWrite(transaction)
+	return state
+}
+
+func (m *Machine) deleteReleased(transaction *mvcc.Transaction, contender *coord.Contender) {
 	m.touchIfProtected(contender.Key)
 	m.forgetContender(contender)
 	m.deleteForgottenKey(transaction, contender.Key)
-	m.commitWrite(transaction)
 	m.totalCost += operationCost
-	return state
 }
 
 // contenderRequest is a command for a contender of its own lease.
@@ -353,8 +399,11 @@ func (m *Machine) applyProclaim(request *coordinationpb.ProclaimRequest) (proto.
 	if contender.State != kv.ContenderGranted {
 		return nil, errNotGranted
 	}
+	if contender.Form == coord.FormAnyWaiter {
+		return nil, errAnyWaiterValue
+	}
 	put := wire.PutRequest{Key: contender.Key, Value: request.Value, Lease: contender.Lease}
-	if err := m.rewriteContender(contender, &put); err != nil {
+	if err := m.rewriteContenders([]*coord.Contender{contender}, []wire.PutRequest{put}); err != nil {
 		return nil, err
 	}
 	m.raiseEpoch(target, request.Epoch)
@@ -374,8 +423,15 @@ func (m *Machine) applyTransfer(request *coordinationpb.TransferRequest) (proto.
 		return nil, errLeaseEnded
 	}
 	previousRevision := m.store.GetRevision()
-	put := wire.PutRequest{Key: contender.Key, Lease: request.NewLease, IgnoresValue: true}
-	if err := m.rewriteContender(contender, &put); err != nil {
+	members, isComplete := m.listMembers(contender)
+	puts := make([]wire.PutRequest, len(members))
+	for index, member := range members {
+		if !isComplete || member.Lease != source.ID {
+			return nil, errContenderLost
+		}
+		puts[index] = wire.PutRequest{Key: member.Key, Lease: request.NewLease, IgnoresValue: true}
+	}
+	if err := m.rewriteContenders(members, puts); err != nil {
 		return nil, err
 	}
 	m.recordHolderLease(destination)

@@ -28,11 +28,15 @@ const (
 func (m *Machine) touchName(name []byte) {
 	if m.GetVersion() >= VersionCoordination {
 		m.touchedNames = append(m.touchedNames, name)
+		m.locks.NameSets.MarkName(name)
 	}
 }
 
 // touchIfProtected follows the end of a lease of key, which may be a try-lock that delays a grant.
 func (m *Machine) touchIfProtected(key []byte) {
+	if !m.locks.NameSets.IsEmpty() {
+		m.touchIfInSet(key)
+	}
 	if !m.locks.HasAcquired() {
 		return
 	}
@@ -46,13 +50,26 @@ func (m *Machine) isDelayedByTryLock(name []byte, origin *coord.Origin) bool {
 	return origin.Form == coord.FormCoordination && m.store.GetUncommitted(name).Lease != 0
 }
 
-// findDueWaiter returns the contender of name whose grant is due, or nil.
+// findDueWaiter returns the contender whose admission to name is due, or nil.
 func (m *Machine) findDueWaiter(name []byte) *coord.Contender {
 	first := m.findFirstContender(name)
-	if first == nil || first.State != kv.ContenderWaiting || m.isDelayedByTryLock(name, &first.Origin) {
+	switch {
+	case first == nil && (m.locks.NameSets.IsEmpty() || !m.isUnused(name)):
 		return nil
+	case first == nil:
+		return m.findLongestAnyWaiter(name)
+	case first.Set != nil:
+		return m.findDueSetWaiter(first.Set)
 	}
-	return first
+	switch waiter := m.findFirstUnadmitted(first); {
+	case waiter == nil || waiter.State != kv.ContenderWaiting || waiter.Form == coord.FormWorker:
+	case waiter == first && !m.isDelayedByTryLock(name, &first.Origin):
+		return waiter
+	case waiter != first && first.HasRoomFor(waiter.Share):
+		// No try-lock can take a name that has an admitted contender of Acquire.
+		return waiter
+	}
+	return nil
 }
 
 // grantTouchedNames follows the commit of a write. It makes the grants that are now due, each at a revision of its
@@ -60,13 +77,16 @@ func (m *Machine) findDueWaiter(name []byte) *coord.Contender {
 func (m *Machine) grantTouchedNames() Cost { return m.grantWithin(grantStepCost) }
 
 func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
-	//nolint:intrange // The deletion of a waiter that has lost its permission appends its name again.
+	//nolint:intrange // A grant or the deletion of a waiter may append names.
 	for index := 0; index < len(m.touchedNames); index++ {
 		name := m.touchedNames[index]
 		switch waiter := m.findDueWaiter(name); {
 		case waiter == nil:
 		case cost < maxCost:
 			cost += m.grantWaiter(waiter)
+			if waiter.Set != nil || !waiter.Share.IsExclusive() {
+				m.touchName(name)
+			}
 		default:
 			m.locks.Backlog.Push(name)
 		}
@@ -79,19 +99,33 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 
 // grantWaiter grants waiter, or deletes it if its user has lost a permission that it needed to enter the queue.
 func (m *Machine) grantWaiter(waiter *coord.Contender) Cost {
-	if !m.isStillPermitted(waiter) {
-		transaction := m.store.Begin()
-		m.deleteKey(transaction, waiter.Key)
-		m.commitWrite(transaction)
-		return contenderCost + operationCost
+	switch {
+	case !m.isStillPermitted(waiter):
+		return m.deleteContender(waiter)
+	case waiter.Form == coord.FormAnyWaiter:
+		return m.grantAnyWaiter(waiter)
+	case waiter.Group != nil:
+		return m.admitMember(waiter)
 	}
 	m.countGrant(waiter)
-	return m.putContenderState(waiter, kv.ContenderGranted)
+	return m.putContenderStates(kv.ContenderGranted, waiter)
 }
 
-// isStillPermitted ignores the credential of the waiter's command, which its client may have replaced since.
+// deleteContender commits the deletion of contender and its group, and returns the cost.
+func (m *Machine) deleteContender(contender *coord.Contender) Cost {
+	transaction := m.store.Begin()
+	m.deleteKey(transaction, contender.Key)
+	m.commitWrite(transaction)
+	return Cost(contender.GetGroupSize()) * (contenderCost + operationCost)
+}
+
+// resolveCreator ignores the credential of the waiter's command, which its client may have replaced since.
+func (m *Machine) resolveCreator(waiter *coord.Contender) (*auth.User, error) {
+	return m.GetAuthState().ResolveUser(auth.Identity{Name: waiter.User})
+}
+
 func (m *Machine) isStillPermitted(waiter *coord.Contender) bool {
-	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: waiter.User})
+	user, err := m.resolveCreator(waiter)
 	switch {
 	case waiter.Form == coord.FormServiceCall && waiter.IsShared:
 		// Other users may wait on the key, and a stock client needs no grant. The confirming read of each call decides.
@@ -110,30 +144,39 @@ func (m *Machine) countGrant(contender *coord.Contender) {
 	}
 }
 
-// putContenderState commits a put of contender with state that keeps its value and lease, and returns its cost.
-func (m *Machine) putContenderState(contender *coord.Contender, state kv.ContenderState) Cost {
+// putContenderStates commits a put of each contender with state that keeps its value and lease, and returns the cost.
+func (m *Machine) putContenderStates(state kv.ContenderState, contenders ...*coord.Contender) (cost Cost) {
 	transaction := m.store.Begin()
-	record, _ := transaction.Get(contender.Key)
-	request := wire.PutRequest{Key: contender.Key, Value: record.Value, Lease: record.Lease}
-	m.putContender(transaction, &request, state)
-	m.locks.SetState(contender, state)
+	for _, contender := range contenders {
+		record, _ := transaction.Get(contender.Key)
+		request := wire.PutRequest{Key: contender.Key, Value: record.Value, Lease: record.Lease}
+		m.putContender(transaction, &request, state)
+		m.locks.SetState(contender, state)
+		cost += contenderCost + getPutCost(&request)
+	}
 	transaction.Commit()
-	return contenderCost + getPutCost(&request)
+	return cost
 }
 
-// advanceLocks deletes the marked contenders that are due at logTime, and continues the backlog of grants.
+// advanceLocks deletes the marked contenders that are due at logTime, and continues the sweep of groups and the
+// backlog of grants.
 func (m *Machine) advanceLocks(previousTime, logTime time.Duration) {
-	if m.locks.Backlog.IsEmpty() && m.getLockDeadline() > logTime {
+	if !m.hasLockBacklog() && m.getLockDeadline() > logTime {
 		return
 	}
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	m.deleteBrokenContenders(logTime)
 	stepCount := min(logTime/grantStepInterval-previousTime/grantStepInterval, maxGrantSteps)
+	m.sweepGroups(Cost(stepCount) * grantStepCost)
 	for remainingCost := Cost(stepCount) * grantStepCost; remainingCost > 0 && !m.locks.Backlog.IsEmpty(); {
 		m.touchName(m.locks.Backlog.Pop())
 		remainingCost -= max(m.grantWithin(remainingCost), contenderCost)
 	}
+}
+
+func (m *Machine) hasLockBacklog() bool {
+	return !m.locks.Backlog.IsEmpty() || m.locks.Groups.NeedsSweep()
 }
 
 func (m *Machine) deleteBrokenContenders(logTime time.Duration) {
@@ -145,11 +188,9 @@ func (m *Machine) deleteBrokenContenders(logTime time.Duration) {
 		if m.removeIfDeleted(contender) {
 			continue
 		}
-		transaction := m.store.Begin()
-		m.deleteKey(transaction, contender.Key)
-		m.commitWrite(transaction)
+		m.deleteContender(contender)
 		m.grantTouchedNames()
-		deletedCount++
+		deletedCount += contender.GetGroupSize()
 	}
 }
 
@@ -160,7 +201,7 @@ func (m *Machine) getLockDeadline() time.Duration {
 	if first := m.locks.FindFirstMarked(); first != nil {
 		deadline = first.BreakDeadline
 	}
-	if !m.locks.Backlog.IsEmpty() || m.lockCalls.HasBacklog() {
+	if m.hasLockBacklog() || m.lockCalls.HasBacklog() {
 		deadline = min(deadline, m.GetLogTime()+grantStepInterval)
 	}
 	return deadline

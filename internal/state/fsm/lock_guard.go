@@ -28,7 +28,7 @@ func (m *Machine) checkTryLock(request *wire.PutRequest) error {
 	switch {
 	case current.Lease != 0 && (!isGuarded || current.Lease == request.Lease):
 		// The put does not take the name.
-	case first.IsAcquiredHolder() && first.Lease == request.Lease:
+	case first.IsAcquiredHolder() && first.Share.IsExclusive() && first.Lease == request.Lease:
 	case first.Form == coord.FormClientKey && isVersion4Guard(request, first):
 	default:
 		return ErrLockInUse

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/zeebo/xxh3"
@@ -26,11 +27,12 @@ func (m *Machine) isDeleted(contender *coord.Contender) bool {
 	return m.store.HasPendingDeletion() && m.store.GetUncommitted(contender.Key).CreateRevision != contender.Token
 }
 
-// removeIfDeleted is isDeleted, and also removes such a contender from the table.
+// removeIfDeleted is isDeleted, and also removes such a contender from the table, with its queue if that was deleted.
 func (m *Machine) removeIfDeleted(contender *coord.Contender) bool {
 	if !m.isDeleted(contender) {
 		return false
 	}
+	m.locks.RetireQueue(contender, m.store.FindCoveringDeletion(coord.GetQueueRange(contender.GetName())))
 	m.locks.Remove(contender)
 	return true
 }
@@ -75,6 +77,24 @@ func (m *Machine) findAcquired(name []byte) *coord.Contender {
 	}
 }
 
+// findInClass returns any contender of class for name, or nil.
+func (m *Machine) findInClass(name []byte, class coord.Class) *coord.Contender {
+	for {
+		contender := m.locks.FindInClass(name, class)
+		if contender == nil || !m.removeIfDeleted(contender) {
+			return contender
+		}
+	}
+}
+
+// insertContender adds contender to the table, but not to a queue that was deleted, which could then not be retired.
+func (m *Machine) insertContender(contender *coord.Contender) {
+	if m.store.HasPendingDeletion() {
+		m.findFirstContender(contender.GetName())
+	}
+	m.locks.Insert(contender)
+}
+
 // hashOrigin adds the Origin of contender to the state hash. It must follow each change of that Origin.
 func (m *Machine) hashOrigin(contender *coord.Contender) {
 	var buffer [128]byte
@@ -102,7 +122,7 @@ func (m *Machine) recordLoss(leaseID int64) {
 // indexClientKey adds the current version of key to the table, if it is a contender.
 func (m *Machine) indexClientKey(key []byte) {
 	if record := m.store.GetUncommitted(key); coord.IsContender(&record) {
-		m.locks.Insert(coord.NewContender(&record, coord.Origin{Form: coord.FormClientKey}))
+		m.insertContender(coord.NewContender(&record, coord.Origin{Form: coord.FormClientKey}))
 	}
 }
 
@@ -137,6 +157,10 @@ func (m *Machine) forgetContender(contender *coord.Contender) {
 	if contender.IsAcquiredHolder() {
 		m.deletedHolderKeys = append(m.deletedHolderKeys, contender.Key)
 	}
+	if contender.Group != nil {
+		member := coord.Member{Position: contender.GetPosition(), Group: contender.Group}
+		m.deletedMembers = append(m.deletedMembers, member)
+	}
 	m.touchName(contender.GetName())
 }
 
@@ -155,7 +179,7 @@ func (m *Machine) recordDeletion(record *kv.KeyValue) {
 // cannot serve, because their time differs between replicas.
 func (m *Machine) prepareDeletion(transaction *mvcc.Transaction, key, end []byte) {
 	switch {
-	case m.locks.IsEmpty():
+	case m.locks.IsEmpty() && m.locks.Groups.IsEmpty():
 	case len(end) == 0:
 		record, _ := transaction.Get(key)
 		m.recordDeletion(&record)
@@ -173,6 +197,8 @@ func (m *Machine) prepareDeletion(transaction *mvcc.Transaction, key, end []byte
 // prepareLargeDeletion takes bounded time. A lock that the range covers entirely needs no grant and keeps no guard,
 // and the name of any other lock that loses a key is a prefix of one of the range's bounds.
 func (m *Machine) prepareLargeDeletion(key, end []byte) {
+	m.recordGroupsInRange(key, end)
+	m.touchSetsInRange(key, end)
 	lowerNames := m.locks.ListPrefixNames(key)
 	for _, name := range append(m.locks.ListPrefixNames(end), lowerNames...) {
 		first := m.findFirstContender(name)
@@ -180,9 +206,9 @@ func (m *Machine) prepareLargeDeletion(key, end []byte) {
 			continue
 		}
 		m.touchName(name)
-		if kv.IsKeyInRange(first.Key, key, end) {
-			m.recordLoss(first.Lease)
-			m.forgetContender(first)
+		for _, contender := range listDeletedHolders(first, key, end) {
+			m.recordLoss(contender.Lease)
+			m.forgetContender(contender)
 		}
 	}
 	scans := []iter.Seq[*coord.Contender]{m.locks.ScanNames(key, end)}
@@ -202,6 +228,19 @@ func (m *Machine) prepareLargeDeletion(key, end []byte) {
 			}
 		}
 	}
+}
+
+// listDeletedHolders returns the contenders that a large range delete must remove at once from the queue that starts
+// with first: first itself for its guard, and the admitted ones for their sum, unless the whole queue is deleted.
+func listDeletedHolders(first *coord.Contender, key, end []byte) (holders []*coord.Contender) {
+	queueKey, queueEnd := coord.GetQueueRange(first.GetName())
+	if bytes.Compare(key, queueKey) > 0 || (!kv.IsUnbounded(end) && bytes.Compare(end, queueEnd) < 0) {
+		holders = first.ListAdmittedInRange(key, end)
+	}
+	if len(holders) == 0 && kv.IsKeyInRange(first.Key, key, end) {
+		return []*coord.Contender{first}
+	}
+	return holders
 }
 
 // detachRangeKey is detachKey for a key of a range delete, whose contender may still be in the table.
@@ -226,7 +265,7 @@ func (m *Machine) prepareLeaseDeletion(leaseID int64) (cost Cost) {
 			cost += contenderCost
 		}
 	}
-	for index := 0; index < len(m.keyIDs) && m.locks.HasAcquired(); index++ {
+	for index := 0; index < len(m.keyIDs) && (m.locks.HasAcquired() || !m.locks.NameSets.IsEmpty()); index++ {
 		m.touchIfProtected(m.store.GetKey(m.keyIDs[index]))
 	}
 	return cost
@@ -243,9 +282,11 @@ func (m *Machine) deleteForgottenKey(transaction *mvcc.Transaction, key []byte) 
 	transaction.DeleteRange(key, nil, m.executor.deleteVisitor)
 }
 
-// commitWrite commits a transaction that may have deleted keys, with the guards of the holders among them.
+// commitWrite commits a transaction that may have deleted keys, with the groups and the guards of the
+// contenders among them.
 func (m *Machine) commitWrite(transaction *mvcc.Transaction) (revision int64) {
-	if len(m.deletedHolderKeys) > 0 {
+	for remainingCost := maxCascadeCost; len(m.deletedMembers) > 0 || len(m.deletedHolderKeys) > 0; {
+		remainingCost -= m.endGroups(transaction, remainingCost)
 		m.deleteGuards(transaction)
 	}
 	return transaction.Commit()

@@ -16,6 +16,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
 	"quorate/internal/state/coord"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
 
@@ -31,19 +32,39 @@ var (
 	errBadPage     = status.Error(codes.InvalidArgument, "quorate: page_token is not from a listing of the same name")
 )
 
-func describeContender(
-	name []byte, record *kv.KeyValue, form coordinationpb.ContenderForm, state kv.ContenderState,
-) *coordinationpb.Contender {
+// describeTryLock describes record, which is the key NAME.
+func describeTryLock(record *kv.KeyValue) *coordinationpb.Contender {
 	return &coordinationpb.Contender{
-		Name:        name,
+		Name:        record.Key,
 		Key:         record.Key,
 		Lease:       record.Lease,
 		Token:       record.CreateRevision,
 		ModRevision: record.ModRevision,
 		Value:       record.Value,
-		State:       coordinationpb.ContenderState(state),
-		Form:        form,
+		State:       coordinationpb.ContenderState_CONTENDER_STATE_GRANTED,
+		Form:        coord.FormTryLock,
 	}
+}
+
+// describeContender describes contender, whose current version is record.
+func describeContender(
+	contender *coord.Contender, record *kv.KeyValue, state kv.ContenderState,
+) *coordinationpb.Contender {
+	description := describeTryLock(record)
+	description.Name = contender.GetName()
+	description.State = coordinationpb.ContenderState(state)
+	description.Form = contender.Form
+	description.Share = describeShare(contender.Share)
+	if contender.Group != nil {
+		description.GroupSize = int32(contender.GetGroupSize())
+	}
+	return description
+}
+
+// describeCurrent is describeContender for apply, and a contender that apply grants.
+func (m *Machine) describeCurrent(contender *coord.Contender) *coordinationpb.Contender {
+	record := m.store.GetUncommitted(contender.Key)
+	return describeContender(contender, &record, contender.State)
 }
 
 // pageCursor is the end of a page. Its encoding is
@@ -164,7 +185,7 @@ func (m *Machine) fillPage(page *contenderPage) {
 	view, _ := m.store.OpenView(0)
 	defer view.Close()
 	page.revision = view.GetRevision()
-	reader := lockReader{m.locks, view, map[string]*coord.Contender{}}
+	reader := lockReader{m.locks, m.store, view, map[string]*coord.Contender{}}
 	tryLock := reader.findTryLock(page)
 	for contender := range reader.selectContenders(page) {
 		record, _ := view.Get(contender.Key)
@@ -178,7 +199,7 @@ func (m *Machine) fillPage(page *contenderPage) {
 			}
 			tryLock = nil
 		}
-		if !page.addContender(describeContender(contender.GetName(), &record, contender.Form, state)) {
+		if !page.addContender(describeContender(contender, &record, state)) {
 			return
 		}
 	}
@@ -190,16 +211,25 @@ func (m *Machine) fillPage(page *contenderPage) {
 // lockReader reads the table and a view of the same state. Unlike apply, it leaves hidden contenders in the table.
 type lockReader struct {
 	locks *coord.Table
+	store *mvcc.Store
 	view  keySource
 	// firstContenders caches findFirstContender, which may have to skip many.
 	firstContenders map[string]*coord.Contender
+}
+
+// scanQueue is coord.Table.ScanQueue, but skips the contenders that precede a pending deletion of the whole queue.
+func (r lockReader) scanQueue(name []byte, after coord.Position) iter.Seq[*coord.Contender] {
+	if revision := r.store.FindCoveringDeletion(coord.GetQueueRange(name)); revision > after.Token {
+		after = coord.Position{Token: revision}
+	}
+	return r.locks.ScanQueue(name, after)
 }
 
 func (r lockReader) findFirstContender(name []byte) *coord.Contender {
 	if first := r.firstContenders[string(name)]; first != nil {
 		return first
 	}
-	for contender := range r.locks.ScanQueue(name, coord.Position{}) {
+	for contender := range r.scanQueue(name, coord.Position{}) {
 		if record, _ := r.view.Get(contender.Key); record.CreateRevision == contender.Token {
 			r.firstContenders[string(name)] = contender
 			return contender
@@ -224,7 +254,7 @@ func (r lockReader) findTryLock(page *contenderPage) *coordinationpb.Contender {
 	if !isTryLock(&record, r.findFirstContender(name)) || cmp.Or(page.request.Lease, record.Lease) != record.Lease {
 		return nil
 	}
-	return describeContender(name, &record, coord.FormTryLock, kv.ContenderGranted)
+	return describeTryLock(&record)
 }
 
 // selectContenders yields the contenders after the page's cursor that match its request, and perhaps hidden ones.
@@ -232,7 +262,7 @@ func (r lockReader) selectContenders(page *contenderPage) iter.Seq[*coord.Conten
 	request := page.request
 	switch {
 	case request.Lease == 0:
-		return r.locks.ScanQueue(request.Name, page.cursor.after)
+		return r.scanQueue(request.Name, page.cursor.after)
 	case len(request.Name) == 0:
 		return r.locks.ScanLease(request.Lease, page.cursor.after)
 	}

@@ -1,10 +1,15 @@
 package fsm
 
 import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/command"
+	"quorate/internal/state/coord"
 	"quorate/internal/wire"
 	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
@@ -12,6 +17,8 @@ import (
 
 // coordinationCost is the estimate for a command of the Coordination service, with the grant that it may cause.
 const coordinationCost = 2 * (operationCost + contenderCost)
+
+var errWrongSetID = status.Error(codes.InvalidArgument, "quorate: the request has names, and the set_id of other names")
 
 // PrepareCoordination is PreparePut for the request of a kind from KindAcquire to KindJoinLockCall.
 func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write, error) {
@@ -27,10 +34,35 @@ func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write,
 		err = command.DecodeAcquire(new(wire.AcquireRequest), message)
 	case command.KindRelease:
 		err = command.DecodeRelease(new(wire.ReleaseRequest), message)
+	case command.KindAcquireAll:
+		_, shares, err := command.DecodeAcquireAll(message)
+		return Write{Kind: kind, Request: message, Cost: coordinationCost * Cost(len(shares))}, err
+	case command.KindAcquireAny:
+		return prepareAcquireAny(message)
 	default:
 		_, err = decodeCoordination(kind, message)
 	}
 	return Write{Kind: kind, Request: message, Cost: coordinationCost}, err
+}
+
+// prepareAcquireAny adds the set's ID to a request with names, so that apply need not read them if it has the set.
+func prepareAcquireAny(message []byte) (Write, error) {
+	write := Write{Kind: command.KindAcquireAny, Request: message, Cost: 2 * coordinationCost}
+	var request wire.AcquireAnyRequest
+	if err := command.DecodeAcquireAny(&request, message); err != nil || request.NameCount == 0 {
+		return write, err
+	}
+	names, err := command.ListSetNames(&request)
+	if err != nil {
+		return write, err
+	}
+	names, id := coord.SortNames(names)
+	if len(request.SetID) > 0 && coord.SetID(request.SetID) != id {
+		return write, errWrongSetID
+	}
+	write.Request = wire.AppendBytes(slices.Clip(message), wire.SetIDField, id[:])
+	write.Cost += getSetCost(len(names))
+	return write, nil
 }
 
 // decodeCoordination returns the valid request of a command of kind, which is too rare for a codec in package wire.

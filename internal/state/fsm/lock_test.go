@@ -283,7 +283,8 @@ func TestHiddenContenderDoesNotAdvanceBacklog(t *testing.T) {
 		m.applyRequest(buildPut("a", 5))
 		put := wire.PutRequest{Key: []byte("a/2"), Lease: 2}
 		m.executor.beginRequest(false, UnlimitedBudget)
-		if _, err := m.Machine.createContender(&put, coord.Origin{Form: coord.FormServiceCall}); err != nil {
+		origin := coord.Origin{Form: coord.FormServiceCall}
+		if _, err := m.Machine.createContender(&put, origin, kv.ContenderWaiting); err != nil {
 			t.Fatal(err)
 		}
 		m.acquireLock("a", 3)

@@ -133,6 +133,8 @@ type Machine struct {
 	// the open transaction must delete.
 	touchedNames      [][]byte
 	deletedHolderKeys [][]byte
+	// deletedMembers lists the contenders whose group the open transaction must end.
+	deletedMembers []coord.Member
 }
 
 // New returns an empty machine.
@@ -308,7 +310,7 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	switch m.store.SelectPrefetchedKey(int(c.KeyHint)); c.Kind {
 	case command.KindPut, command.KindTxn, command.KindAcquire, command.KindRelease, command.KindProclaim,
 		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall,
-		command.KindUpdateBinding:
+		command.KindUpdateBinding, command.KindAcquireAll, command.KindAcquireAny:
 		return m.applyLimitedWrite(c)
 	case command.KindSubmit, command.KindClaim, command.KindComplete, command.KindArrive, command.KindAdd:
 		return m.applyLimitedWrite(c)

@@ -40,7 +40,8 @@ func (m *Machine) repeatOutcome(c *command.Decoded, encoded []byte) Result {
 
 // hasReadResult reports whether the response of a command of kind has a previous value, a range or a contender.
 func hasReadResult(kind command.Kind, response []byte) bool {
-	if kind == command.KindAcquire || kind == command.KindBreak || isPrimitiveKind(kind) {
+	isAcquisition := kind == command.KindAcquire || kind == command.KindAcquireAll || kind == command.KindAcquireAny
+	if isAcquisition || kind == command.KindBreak || isPrimitiveKind(kind) {
 		return true
 	}
 	const previousOfPutTag, listTag = 2<<3 | wire.BytesType, 3<<3 | wire.BytesType

@@ -30,6 +30,17 @@ func (s *state) isKeyHidden(id KeyID) bool {
 	return s.findHidingDeletion(s.getPendingDeletions(), s.getEntry(id).getHead(), math.MaxUint64) != nil
 }
 
+// FindCoveringDeletion returns the revision of the newest pending deletion that includes all of [key, end), or 0.
+// Any goroutine may call it.
+func (s *Store) FindCoveringDeletion(key, end []byte) (revision int64) {
+	for _, d := range s.state.Load().getPendingDeletions() {
+		if d.bounds.containsKey(key) && (len(d.bounds.end) == 0 || string(end) <= string(d.bounds.end)) {
+			revision = d.revision
+		}
+	}
+	return revision
+}
+
 // DeleteKeys deletes the keys of ids, which must exist and be in ascending key order.
 // Many keys that have no other key between them are deleted as by DeleteRangeLazily.
 func (t *Transaction) DeleteKeys(ids []KeyID) {

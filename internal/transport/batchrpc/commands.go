@@ -29,6 +29,8 @@ type Command struct {
 // So that must be above KindNoOp and below KindLimit.
 var commands = [KindLimit]*Command{
 	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, IsFenced: true},
+	command.KindAcquireAll: {Method: pb.Coordination_AcquireAll_FullMethodName, AddsData: true, IsFenced: true},
+	command.KindAcquireAny: {Method: pb.Coordination_AcquireAny_FullMethodName, AddsData: true, IsFenced: true},
 	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, IsFenced: true},
 	command.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, IsFenced: true},
 	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
