@@ -62,7 +62,7 @@ func newServeCommand() *cobra.Command {
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "longest silence of the leader before an election; a majority can replace it after a fifth of that")
 	flags.Var((*byteSize)(&config.MemoryLimitBytes), "memory-limit", "memory that the default sizes must fit (default: that of the machine or the cgroup)")
 	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need (default: fits the memory, up to 1GiB)")
-	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to 8GiB)")
+	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to half of it)")
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", node.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")

@@ -36,9 +36,12 @@ type Image struct {
 	// Chunks hold the bulk of the data. A chunk with the same first byte address
 	// and length as one of the previously saved or loaded image is not written again.
 	Chunks [][]byte
-	// ReadRedactedChunk is set only for a backup, which holds its result instead of Chunks[index].
-	// The result has the same length, and is valid until the next call.
-	ReadRedactedChunk func(index int) []byte
+	// RedactChunk is set only for a backup, which holds its result instead of chunk, the content of Chunks[index].
+	// The result has the same length, and is valid until the next call. The function retains no chunk.
+	RedactChunk func(index int, chunk []byte) []byte
+	// IsChunkReleased is set in the image of a store. It reports whether the store has dropped Chunks[index] since,
+	// so that only images keep it in memory. Any goroutine may call it.
+	IsChunkReleased func(index int) bool
 }
 
 // IsKeyInRange reports whether key lies in a range in etcd's convention:

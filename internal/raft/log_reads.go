@@ -3,8 +3,8 @@ package raft
 import "time"
 
 // pinTimeoutFactor times Config.ElectionTimeout without a response ends a peer's effect on GetPinnedIndex.
-// It exceeds the limit of isResponsive, so that a delay on a saturated link does not cost another snapshot.
-const pinTimeoutFactor = 10
+// It covers a delay on a saturated link, and a peer that is silent while it loads a large snapshot from its disk.
+const pinTimeoutFactor = 120
 
 const (
 	// catchUpRoundTripTime is the longest for which the smallest catch-up window fills a link.

@@ -20,7 +20,7 @@ const maxSpareBuffers, maxSpareEntries = 4, 1024
 // applyTask has one field set, or none for the periodic task.
 type applyTask struct {
 	entries    []raft.Entry
-	snapshot   *snapshot.Snapshot
+	snapshot   *snapshot.Incoming
 	useCapture func(*capturedState)
 }
 
@@ -36,6 +36,8 @@ type applyStage struct {
 	// isCheckpoint describes the entry at position, and entryStartRevision is the revision before its commands.
 	isCheckpoint       bool
 	entryStartRevision int64
+	// isSuperseded means that the later entries follow a snapshot that is only on the disk: see ErrReopenNeeded.
+	isSuperseded bool
 	// captureWaiters wait for the pending deletions, which a capture would otherwise complete in one step.
 	captureWaiters []func(*capturedState)
 	// unpublishedBytes is measured like logVolume.appliedBytes.
@@ -102,12 +104,11 @@ func (a *applyStage) stepApply() error {
 func (a *applyStage) runApplyTask(task *applyTask) error {
 	switch {
 	case task.snapshot != nil:
-		if a.config.ObserveInstall != nil {
-			defer a.config.ObserveInstall()
-		}
-		return a.restoreMachine(task.snapshot)
+		return a.installSnapshot(task.snapshot)
 	case task.useCapture != nil:
 		a.captureWaiters = append(a.captureWaiters, task.useCapture)
+	case a.isSuperseded:
+		return nil
 	case task.entries == nil:
 		a.proposeCompaction()
 	}
@@ -133,6 +134,7 @@ func (a *applyStage) runApplyTask(task *applyTask) error {
 }
 
 func (a *applyStage) restoreMachine(s *snapshot.Snapshot) error {
+	defer a.config.Snapshots.Progress.StartTask("indexing the snapshot", 0).Finish()
 	if err := a.machine.Restore(s.Image); err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", s.Position.Index, err)
 	}

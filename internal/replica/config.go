@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -33,7 +34,7 @@ type Transport interface {
 	// SendInBackground is Send for a frame of about byteCount bytes that any goroutine may build later. It keeps the order.
 	SendInBackground(to raft.MemberID, byteCount int, mayCompress bool, encodeParts func(buffer []byte) [][]byte)
 	// SendSnapshot transfers s in the background and then calls done.
-	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
+	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Outgoing, done func(error))
 	// ResetConnection discards the frames of Send and SendInBackground that have not reached the member. It must not block.
 	ResetConnection(to raft.MemberID)
 	// IsUnreachable reports whether the path to the member has failed, as opposed to the member being slow.
@@ -80,8 +81,10 @@ type Config struct {
 	MaxInflightBytes int64
 	// MaxPendingBytes bounds the commands of this replica that are not yet applied. It is limited to between 32 and 96 MiB.
 	MaxPendingBytes int64
-	WAL             wal.Options
-	Snapshots       snapshot.Options
+	// MaxStateBytes is the memory for the state and for the snapshots in transfer, which use the disk beyond it.
+	MaxStateBytes int64
+	WAL           wal.Options
+	Snapshots     snapshot.Options
 
 	// ObserveSync, if set, receives the duration of every WAL write.
 	ObserveSync func(time.Duration)
@@ -109,6 +112,7 @@ func (c *Config) applyDefaults() {
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, DefaultRetainedLogBytes)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, DefaultMaxInflightBytes)
+	c.MaxStateBytes = cmp.Or(c.MaxStateBytes, math.MaxInt64)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, capacities[PriorityNormal])
 }
 

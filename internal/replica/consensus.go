@@ -32,7 +32,7 @@ type consensusStage struct {
 	proposer *proposer
 	reads    requestedReads
 	// receivedSnapshot is the latest accepted snapshot, until a write names it.
-	receivedSnapshot *snapshot.Snapshot
+	receivedSnapshot *snapshot.Incoming
 	// longGroups were taken from delayedGroups, and are not due yet.
 	longGroups []*ProposalGroup
 	// pinnedIndex is the latest argument of log.SetPinnedIndex.
@@ -128,12 +128,8 @@ func (c *consensusStage) handleFrame(frame *receivedFrame) {
 	c.message.From, c.message.To = frame.from, c.config.MemberID
 	if frame.snapshot == nil {
 		c.node.HandleMessage(&c.message)
-	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {
-		c.config.Logger.Info("installing a snapshot", "index", frame.snapshot.Position.Index)
-		c.receivedSnapshot = frame.snapshot
-		c.periodicSave.supersedeSave(frame.snapshot.Position.Index)
-		c.proposer.abandonThrough(frame.snapshot.Position.Term)
-		c.enqueueApplyTask(applyTask{snapshot: frame.snapshot})
+	} else {
+		c.handleSnapshot(&c.message, frame.snapshot)
 	}
 }
 

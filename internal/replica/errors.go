@@ -13,6 +13,9 @@ var (
 	ErrOutcomeUnknown = errors.New("write outcome unknown: a snapshot was installed over it")
 	// ErrStopped means that the replica is stopping. A pending write may still commit.
 	ErrStopped = errors.New("replica stopped")
+	// ErrReopenNeeded is returned by Run when it has saved a received snapshot that does not fit in memory beside the
+	// state. The caller drops every reference to the replica, and calls Open again.
+	ErrReopenNeeded = errors.New("the received snapshot does not fit in memory beside the former state")
 	// ErrRemoved is returned by Run when the cluster has removed this member.
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrReplaced is returned by Run when another process has been verified as this member.

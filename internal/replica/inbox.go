@@ -15,7 +15,7 @@ type receivedFrame struct {
 	from raft.MemberID
 	data []byte
 	// snapshot is set if data is its header.
-	snapshot *snapshot.Snapshot
+	snapshot *snapshot.Incoming
 	// report, if set, replaces the other fields. It is ordered with the frames.
 	report func(*raft.Node)
 }
@@ -71,11 +71,6 @@ func (p *pipeline) enqueueReport(report func(*raft.Node)) {
 // ReceiveFrame delivers a frame from a peer. The replica keeps frame if it has at least raft.MinSharedDataBytes.
 func (r *Replica) ReceiveFrame(from raft.MemberID, frame []byte) {
 	r.enqueueFrame(receivedFrame{from: from, data: frame})
-}
-
-// ReceiveSnapshot delivers a complete snapshot from a peer.
-func (r *Replica) ReceiveSnapshot(from raft.MemberID, header []byte, s *snapshot.Snapshot) {
-	r.enqueueFrame(receivedFrame{from: from, data: header, snapshot: s})
 }
 
 // ReportPeerDown reports that the connection to id closed and a new one was refused.

@@ -41,6 +41,7 @@ type Replica struct {
 	storage   *storageStage
 	apply     *applyStage
 	steps     [StageCount]func() error
+	transfers *transfers
 	// isApplyBusy selects the cores of the loops of Run.
 	isApplyBusy atomic.Bool
 }
@@ -51,12 +52,13 @@ func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica
 	p.admission.extraByteCost = computeExtraByteCost(config.MaxPendingBytes)
 	p.periodicSave.getWALBytes, p.periodicSave.wakeStorage = log.GetAppendedBytes, p.signals[StageStorage].Notify
 	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, log: log, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
-	r.storage = &storageStage{pipeline: p, log: log, snapshots: snapshots, reportSaved: r.consensus.reportSaved}
+	r.transfers = &transfers{snapshots, r.apply.machine, config.MaxStateBytes}
+	r.storage = &storageStage{pipeline: p, log: log, reportSaved: r.consensus.reportSaved}
 	r.steps = [StageCount]func() error{
 		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },
 		StageStorage:   r.storage.stepStorage,
 		StageApply:     r.apply.buildApplyStep(),
-		StageSnapshot:  (&snapshotStage{pipeline: p, log: log, snapshots: snapshots}).stepSnapshot,
+		StageSnapshot:  (&snapshotStage{pipeline: p, log: log, transfers: r.transfers}).stepSnapshot,
 		StageLogRead:   (&logReadStage{pipeline: p, log: log}).stepLogRead,
 	}
 	return r

@@ -153,6 +153,7 @@ func (r *Replica) Close() error {
 	r.consensus.releaseLongGroups(math.MaxInt64, 0)
 	r.apply.failOwnGroups()
 	r.apply.notifySubscribers()
+	r.transfers.snapshots.Close()
 	return r.storage.log.Close()
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -39,13 +38,15 @@ type snapshotTask struct {
 	// header is set if the snapshot is for a peer; otherwise it is for the disk.
 	header       *raft.Message
 	loggedValues []loggedValue
+	// rejected, if set, replaces the other fields. Its files are to be removed.
+	rejected *snapshot.Incoming
 }
 
 // snapshotStage builds snapshots from captured states, and saves or sends them.
 type snapshotStage struct {
 	*pipeline
-	log       *wal.Log
-	snapshots *snapshot.Store
+	*transfers
+	log *wal.Log
 	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
 	unsaved *snapshot.PendingSave
 	// startVolume is the log's volume at the capture of unsaved.
@@ -79,23 +80,18 @@ func (p *pipeline) enqueueSnapshotTask(task snapshotTask) {
 	p.signalStage(StageSnapshot)
 }
 
-// sendSnapshot sends the applied state from memory; the snapshot on disk is not involved.
-func (c *consensusStage) sendSnapshot(header raft.Message) {
-	c.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) {
-		c.enqueueSnapshotTask(snapshotTask{state: state, header: &header})
-		c.periodicSave.interruptSave()
-	}})
-}
-
 func (s *snapshotStage) stepSnapshot() error {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	s.periodicSave.cancelSave.Store(&cancel)
 	tasks := s.snapshotTasks.takeAll()
 	for _, task := range tasks {
-		if task.header != nil {
+		switch {
+		case task.rejected != nil:
+			task.rejected.Discard()
+		case task.header != nil:
 			s.startSnapshotTransfer(task.header, task.state.buildSnapshot())
-		} else {
+		default:
 			s.unsaved, s.startVolume = snapshot.NewPendingSave(task.state.buildSnapshot()), s.periodicSave.getLogVolume()
 			s.loggedValues, s.sealDeadline = task.loggedValues, 0
 			if countValueBytes(task.loggedValues) >= s.config.SnapshotLogBytes/4 {
@@ -137,31 +133,4 @@ func (s *snapshotStage) isWALReady() bool {
 func (s *snapshotStage) endSave() {
 	s.unsaved, s.loggedValues = nil, nil
 	s.periodicSave.isSaving.Store(false)
-}
-
-func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
-	logger := s.config.Logger.With("member", formatID(header.To), "index", sent.Position.Index)
-	logger.Info("sending a snapshot")
-	s.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), sent, func(err error) {
-		if err != nil {
-			logger.Warn("snapshot transfer failed", "error", err)
-		}
-		s.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header) })
-	})
-}
-
-// CaptureSnapshot returns the state after a read barrier, for a backup.
-func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Snapshot, error) {
-	if err := r.WaitForReadBarrier(ctx); err != nil {
-		return nil, err
-	}
-	captured := make(chan *capturedState, 1)
-	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
-	select {
-	case state := <-captured:
-		image := state.capture.BuildBackupImage([]byte(rand.Text()), r.config.ClusterID)
-		return &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: image}, nil
-	case <-r.lifetime.Done():
-		return nil, ErrStopped
-	}
 }

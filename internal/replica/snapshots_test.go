@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"syscall"
@@ -9,9 +10,19 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/raft"
+	"quorate/internal/storage/snapshot"
 	"quorate/internal/testutil"
 	"quorate/test/memfs"
 )
+
+// deliverSnapshot passes s to r as the leader of its term would.
+func (r *Replica) deliverSnapshot(t *testing.T, s *snapshot.Snapshot) {
+	t.Helper()
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, snapshot.Write(&stream, s))
+	header := &raft.Message{Type: raft.MessageSnapshot, Term: s.Position.Term}
+	testutil.RequireNoError(t, r.ReceiveSnapshot(2, header.AppendEncoded(nil), &stream))
+}
 
 // A save that resumed would keep the snapshot store, and so all WAL writes, for its whole paced duration.
 func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
@@ -28,7 +39,8 @@ func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
 		default:
 			received = r.apply.captureState()
 			received.position = raft.Position{Index: 1000, Term: 9}
-			r.ReceiveSnapshot(2, (&raft.Message{Type: raft.MessageSnapshot, Term: 9}).AppendEncoded(nil), received.buildSnapshot())
+			r.deliverSnapshot(t, received.buildSnapshot())
+			laterFileCount = 0
 			return r.Step(StageConsensus)
 		}
 		return nil
@@ -121,7 +133,7 @@ func TestWrittenBytesTriggerSnapshot(t *testing.T) {
 	config.SnapshotLogBytes = 16 << 20
 	r := startReplica(t, config)
 	r.copyLargeValue(30)
-	if testutil.RequireResult(r.storage.snapshots.Load())(t) == nil {
+	if testutil.RequireResult(r.transfers.snapshots.Load())(t) == nil {
 		t.Fatalf("no snapshot exists after 30 MiB of writes with SnapshotLogBytes %d", config.SnapshotLogBytes)
 	}
 }

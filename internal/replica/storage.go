@@ -12,14 +12,13 @@ import (
 type storageTask struct {
 	write raft.Write
 	// snapshot is the one that write names, if any.
-	snapshot *snapshot.Snapshot
+	snapshot *snapshot.Incoming
 }
 
 // storageStage owns the writing side of the WAL, and the witness.
 type storageStage struct {
 	*pipeline
 	log         *wal.Log
-	snapshots   *snapshot.Store
 	reportSaved func()
 	sealedIndex uint64
 }
@@ -34,6 +33,9 @@ func (s *storageStage) stepStorage() error {
 	for index := range tasks {
 		if err := s.saveWrite(&tasks[index]); err != nil {
 			return err
+		}
+		if received := tasks[index].snapshot; received != nil && received.IsOnDiskOnly {
+			return ErrReopenNeeded
 		}
 		s.reportSaved()
 	}
@@ -59,7 +61,7 @@ func (s *storageStage) saveWrite(task *storageTask) error {
 	}
 	if task.snapshot != nil {
 		// Pacing would protect no WAL write, since they all wait for this one, and the quorum may be waiting too.
-		if err := s.snapshots.Save(s.lifetime, task.snapshot); err != nil {
+		if err := task.snapshot.Commit(s.lifetime); err != nil {
 			return fmt.Errorf("save received snapshot: %w", err)
 		}
 		if err := s.log.Reset(write.HardState, write.Snapshot); err != nil {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/replica"
-	"quorate/internal/service/node"
 	"quorate/internal/service/watch"
 )
 
@@ -17,11 +18,10 @@ const (
 	heapPercent = 90
 	// programBytes covers the resident text of the program, and the excess of the heap over its limit within a cycle.
 	programBytes = 40 << 20
-	// statePercent is the memory of keys and history per accounted byte. Indexes and dead records add a quarter. All of
-	// it can exist twice: while a replica receives a snapshot, or saves or sends one whose keys are being overwritten.
-	statePercent = 250
 	// maxQueueBytes covers the pending proposals, the peers' send queues and the WAL's buffer.
 	maxQueueBytes = 256 << 20
+	// maxEmptyReservationBytes bounds the time and memory that a replica without data spends on huge pages.
+	maxEmptyReservationBytes = 9 << 30
 )
 
 func (c *Config) getHeapLimitBytes() int64 { return c.MemoryLimitBytes / 100 * heapPercent }
@@ -76,6 +76,39 @@ func (c *Config) getWatchLimits() watch.Limits {
 	return limits
 }
 
+// getMaxStateBytes returns the memory that remains for the state and for the snapshots in transfer.
+// The recovered log's share also covers the overwritten data that a periodic save keeps.
+func (c *Config) getMaxStateBytes() int64 {
+	queueBytes := min(maxQueueBytes, c.MemoryLimitBytes/4)
+	return max(c.getHeapLimitBytes()-c.getOutputBytes()-queueBytes-c.getMaxRecoveredBytes(), 1)
+}
+
+// getFittingQuotaBytes returns whole MiB. A small memory limit keeps half of the state's memory free, because the
+// buffers that do not scale with it would otherwise leave the collector no room.
+func (c *Config) getFittingQuotaBytes() int64 {
+	stateBytes := c.getMaxStateBytes()
+	if c.hasSmallMemory() {
+		stateBytes /= 2
+	} else {
+		stateBytes -= stateBytes / replica.TransferReserveDivisor
+	}
+	accountedBytes := int64(float64(stateBytes) * 100 / (100 + replica.StateOverheadPercent))
+	return max(accountedBytes-c.HistoryBytes, 0) &^ (1<<20 - 1)
+}
+
+// getReservedHeapBytes returns the heap that gets huge pages from the start. It covers the saved state and its growth.
+func (c *Config) getReservedHeapBytes() int64 {
+	// A missing or unreadable directory counts as empty. Opening the replica reports an error.
+	entries, _ := os.ReadDir(filepath.Join(c.DataDirectory, replica.SnapshotDirectoryName))
+	var savedBytes int64
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			savedBytes += info.Size()
+		}
+	}
+	return max(min(c.QuotaBytes+c.HistoryBytes, maxEmptyReservationBytes), min(2*savedBytes, c.getMaxStateBytes()))
+}
+
 // fitMemoryLimit gives the sizes that are zero their defaults, which MemoryLimitBytes can hold at their peak.
 // docs/configuration.md has the formula.
 func (c *Config) fitMemoryLimit() error {
@@ -84,14 +117,13 @@ func (c *Config) fitMemoryLimit() error {
 	}
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, min(replica.DefaultHistoryBytes, c.MemoryLimitBytes/16))
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, min(replica.DefaultSnapshotLogBytes, c.MemoryLimitBytes/32))
-	stateBytes := float64(c.getHeapLimitBytes()-c.getOutputBytes()-min(maxQueueBytes, c.MemoryLimitBytes/4)) - float64(c.getMaxRecoveredBytes())
-	fittingQuotaBytes := int64(max(stateBytes*100/statePercent-float64(c.HistoryBytes), 0)) &^ (1<<20 - 1)
+	fittingQuotaBytes := c.getFittingQuotaBytes()
 	switch {
 	case c.QuotaBytes == 0 && fittingQuotaBytes == 0:
 		return fmt.Errorf("--history-size of %d bytes and --snapshot-log-size of %d leave no memory for keys under the memory limit of %d; lower them or set --quota",
 			c.HistoryBytes, c.SnapshotLogBytes, c.MemoryLimitBytes)
 	case c.QuotaBytes == 0:
-		c.QuotaBytes = min(node.DefaultQuotaBytes, fittingQuotaBytes)
+		c.QuotaBytes = min(c.MemoryLimitBytes/2, fittingQuotaBytes)
 	case c.QuotaBytes > fittingQuotaBytes:
 		c.Logger.Warn("a full replica can exceed the memory limit with this --quota", "quota", c.QuotaBytes, "fittingQuota", fittingQuotaBytes)
 	}

@@ -8,7 +8,8 @@ import (
 // The sizes are those of docs/configuration.md.
 func TestDefaultsFitMemoryLimit(t *testing.T) {
 	for _, expected := range []struct{ limitMiB, quotaMiB, historyMiB int64 }{
-		{1 << 10, 125, 64}, {3 << 10, 581, 192}, {8 << 10, 1925, 512}, {16 << 10, 4362, 1024}, {32 << 10, 8192, 1024},
+		{128, 15, 8}, {1 << 10, 303, 64}, {3 << 10, 1305, 192}, {7 << 10, 3584, 448}, {8 << 10, 4096, 512},
+		{20 << 10, 10 << 10, 1024}, {1 << 20, 512 << 10, 1024},
 	} {
 		config := Config{MemoryLimitBytes: expected.limitMiB << 20, Logger: slog.New(slog.DiscardHandler)}
 		if err := config.fitMemoryLimit(); err != nil || config.QuotaBytes>>20 != expected.quotaMiB || config.HistoryBytes>>20 != expected.historyMiB {

@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +21,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/progress"
 	"quorate/internal/platform/version"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
@@ -48,7 +51,9 @@ type server struct {
 	outputBudget *budget.Budget
 	threads      *eventloop.Threads
 	pollers      *reactor.Group
+	reserveHeap  func() memory.Reservation
 	reservation  memory.Reservation
+	progress     *progress.Tracker
 	healthServer *listener.HealthServer
 	transport    *peer.Transport
 	replica      *replica.Replica
@@ -70,17 +75,31 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// runMember raises GOMAXPROCS.
 	coreCount := config.limitCoreCount(runtime.GOMAXPROCS(0))
+	reserveHeap := sync.OnceValue(func() memory.Reservation {
+		return memory.RequestHugePages(config.getReservedHeapBytes())
+	})
 	for {
-		if err := runMember(ctx, config, coreCount); !errors.Is(err, errClusterErased) {
+		s := &server{
+			config: config, coreCount: coreCount, outputBudget: budget.New(int(config.getOutputBytes())),
+			reserveHeap: reserveHeap, progress: progress.NewTracker(config.Logger),
+		}
+		switch err := s.runMember(ctx); {
+		case errors.Is(err, errClusterErased):
+			config.Logger.Warn("leaving the cluster to form a new one", "reason", errClusterErased)
+		case errors.Is(err, replica.ErrReopenNeeded):
+			config.Logger.Info("closing the client port to load a snapshot from the disk", "reason", err)
+			if !memory.WaitUntilCollected(ctx, weak.Make(s.replica.GetMachine().GetStore())) {
+				return nil
+			}
+		default:
 			return err
 		}
-		config.Logger.Warn("leaving the cluster to form a new one", "reason", errClusterErased)
 	}
 }
 
-// runMember serves under one identity.
-func runMember(ctx context.Context, config Config, coreCount int) (err error) {
-	s := &server{config: config, coreCount: coreCount, outputBudget: budget.New(int(config.getOutputBytes()))}
+// runMember serves under one identity, until the replica stops.
+func (s *server) runMember(ctx context.Context) (err error) {
+	config := s.config
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}
@@ -120,9 +139,12 @@ func runMember(ctx context.Context, config Config, coreCount int) (err error) {
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
+	s.reservation = s.reserveHeap()
 	memory.LimitHeap(config.getCollectorLimitBytes())
 	go memory.TuneCollector(ctx)
+	if config.QuotaBytes+config.HistoryBytes > maxEmptyReservationBytes {
+		go s.reservation.CollapseGrowth(ctx)
+	}
 	if err := s.startPollers(ctx); err != nil {
 		return err
 	}
@@ -157,6 +179,9 @@ func (s *server) openReplica(identity raft.Identity) error {
 		return err
 	}
 	s.membershipRecord.selectCluster(identity)
+	snapshotOptions := snapshot.Options{
+		MinimizesMemory: s.config.hasSmallMemory(), ObserveLoad: s.prefaultForLoad, Progress: s.progress,
+	}
 	s.replica, err = replica.Open(replica.Config{
 		ClusterID:             identity.ClusterID,
 		MemberID:              identity.MemberID,
@@ -179,7 +204,8 @@ func (s *server) openReplica(identity raft.Identity) error {
 		MaxPendingBytes:       s.config.getMaxPendingBytes(),
 		SnapshotLogBytes:      s.config.SnapshotLogBytes,
 		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes), MaxRecoveredBytes: s.config.getMaxRecoveredBytes()},
-		Snapshots:             snapshot.Options{MinimizesMemory: s.config.hasSmallMemory(), ObserveLoad: s.prefaultForLoad},
+		Snapshots:             snapshotOptions,
+		MaxStateBytes:         s.config.getMaxStateBytes(),
 		ObserveSync:           s.syncLatency.Observe,
 		ObserveInstall:        memory.ScheduleRelease,
 		ObserveMembership:     s.recordMembership,

@@ -122,13 +122,15 @@ func requirePeakMemoryBelow(t *testing.T, replica *cluster.Replica, limitKiB int
 	t.Logf("peak resident size of %s is %d MiB", replica.Name, peakKiB>>10)
 }
 
-func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
+// rebuildFullFollower makes a follower with a full quota receive another, and checks every replica's peak memory.
+func rebuildFullFollower(t *testing.T, flags ...string) *cluster.Replica {
 	if memory.IsRaceBuild() {
 		t.Skip("the race detector's shadow memory is outside the heap")
 	}
 	t.Parallel()
 	const limitKiB = 1 << 20
-	c := cluster.Start(t, cluster.Options{Flags: []string{"--memory-limit", fmt.Sprint(limitKiB, "KiB"), "--election-timeout", "3s"}})
+	flags = append(flags, "--memory-limit", fmt.Sprint(limitKiB, "KiB"), "--election-timeout", "3s")
+	c := cluster.Start(t, cluster.Options{Flags: flags})
 	leader := c.WaitForLeader()
 	follower, client, value := c.ListReplicasExcept(leader)[0], leader.NewClient(), strings.Repeat("x", 100_000)
 	fillQuota := func() {
@@ -148,6 +150,18 @@ func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
 	follower.WaitForLog("installing a snapshot")
 	for _, replica := range c.Replicas {
 		requirePeakMemoryBelow(t, replica, limitKiB)
+	}
+	return follower
+}
+
+func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
+	rebuildFullFollower(t).WaitForLog("closing the client port to load a snapshot")
+}
+
+func TestFollowerWithRoomForTwoStatesKeepsServing(t *testing.T) {
+	follower := rebuildFullFollower(t, "--quota=125MiB")
+	if strings.Contains(follower.ReadLog(), "closing the client port") {
+		t.Error("the follower has closed its client port, expected it to install the snapshot in memory")
 	}
 	cluster.WaitUntil(t, "the follower has released its former state", func() error {
 		const minReleasedKiB = 64 << 10

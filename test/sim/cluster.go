@@ -30,6 +30,8 @@ type clusterConfig struct {
 	historyBytes, snapshotLogBytes, retainedLogBytes, maxInflightBytes int64
 	// maxRecoveredBytes, if not 0, is the size of the log above which a start uses the streamed replay.
 	maxRecoveredBytes int64
+	// maxStateBytes, if it is 1, makes every received snapshot go to the disk only.
+	maxStateBytes int64
 	// maxStepDelay and maxSyncDelay bound the time from a stage's signal to its step.
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool

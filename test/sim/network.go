@@ -95,10 +95,10 @@ func (t transport) SendInBackground(to raft.MemberID, _ int, _ bool, encodeParts
 	t.Send(to, slices.Concat(encodeParts(nil)...))
 }
 
-func (t transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error)) {
+func (t transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Outgoing, done func(error)) {
 	c := t.node.cluster
 	var stream bytes.Buffer
-	err := snapshot.Write(&stream, s)
+	err := s.WriteStream(&stream, snapshot.FormatPeer)
 	if !c.network.sendEnvelope(&envelope{from: t.node, to: c.findRecipient(t.node, to), frame: header, stream: stream.Bytes()}) {
 		err = errTransferFailed
 	}
@@ -175,13 +175,15 @@ func (w *network) deliverEnvelope(e *envelope) {
 	if e.stream == nil {
 		recipient.replica.ReceiveFrame(e.from.id, e.frame)
 	} else {
-		received, err := snapshot.Read(bytes.NewReader(e.stream))
-		if err != nil {
+		if err := recipient.replica.ReceiveSnapshot(e.from.id, e.frame, bytes.NewReader(e.stream)); err != nil {
 			panic(fmt.Sprintf("n%d sent an unreadable snapshot: %v", e.from.id, err))
 		}
 		c.counters["snapshot transfer"]++
 		recipient.hasReceivedSnapshot = true
-		recipient.replica.ReceiveSnapshot(e.from.id, e.frame, received)
+		if recipient.isDying {
+			c.counters["death during a snapshot transfer"]++
+			recipient.killProcess()
+		}
 	}
 	recipient.scheduleSignaledStages()
 }

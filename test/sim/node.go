@@ -185,7 +185,8 @@ func (n *node) startProcess() {
 		Zone: fmt.Sprint(n.id % 3), LeaderZone: config.leaderZone,
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
-		WAL: wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes, MaxRecoveredBytes: config.maxRecoveredBytes},
+		MaxStateBytes: config.maxStateBytes,
+		WAL:           wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes, MaxRecoveredBytes: config.maxRecoveredBytes},
 	})
 	if err != nil || n.isDying {
 		n.handleFatalError(err)
@@ -269,6 +270,10 @@ func (n *node) handleFatalError(err error) {
 	case errors.Is(err, replica.ErrReplaced) && n.hasTwoMachines:
 		n.cluster.counters["replaced process"]++
 		n.closeProcess()
+	case errors.Is(err, replica.ErrReopenNeeded):
+		n.cluster.counters["reopening after a snapshot"]++
+		n.closeProcess()
+		n.cluster.scheduleAfter(n.cluster.drawDuration(n.cluster.config.electionTimeout), n.startProcess)
 	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC):
 		n.closeProcess()
 	default:

@@ -27,6 +27,8 @@ const (
 	firstStreamedReplaySeed = 250_000_000
 	// The seeds from firstCoordinationSeed up to firstStreamedReplaySeed add the clients of package lockcheck.
 	firstCoordinationSeed = 125_000_000
+	// The seeds from firstReopeningSeed up to firstCoordinationSeed set clusterConfig.maxStateBytes.
+	firstReopeningSeed = 100_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -66,6 +68,11 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	config.hasReplacements = seed >= firstReplacementSeed && !config.hasLargeValues
 	if seed >= firstStreamedReplaySeed && seed < firstReplacementSeed {
 		config.maxRecoveredBytes = drawElement[int64](random, 1, 1, 1000)
+	}
+	if seed >= firstReopeningSeed && seed < firstCoordinationSeed {
+		config.maxStateBytes = 1
+		config.retainedLogBytes = 500
+		config.snapshotLogBytes = 10 * vfs.BlockBytes
 	}
 	hasLockClients := seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed
 	if hasLockClients {

@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // CollapsePages moves the program and the present heap to transparent huge pages. A process that mostly
@@ -18,9 +17,7 @@ func CollapsePages() {
 	for _, mapping := range mappings {
 		heapAddress := uintptr(unsafe.Pointer(mapping))
 		if mapping.Pathname == programPath || (mapping.StartAddr <= heapAddress && heapAddress < mapping.EndAddr) {
-			for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, advice)
-			}
+			collapseRange(mapping.StartAddr, mapping.EndAddr-mapping.StartAddr)
 		}
 	}
 }

@@ -183,12 +183,15 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	if err != nil {
 		return node.ConvertError(err)
 	}
-	backup, err := s.backupMemory.admitBackup(stream.Context(), snapshot.GetStreamSize(captured))
+	backup, err := s.backupMemory.admitBackup(stream.Context(), captured.GetSize(snapshot.FormatBackup))
 	if err != nil {
 		return err
 	}
 	defer s.backupMemory.releaseBackup(backup)
-	err = snapshot.Write(&snapshotSender{stream: stream, backup: backup, header: s.node.NewHeader(0), remainingBytes: backup.imageBytes}, captured)
+	sender := &snapshotSender{
+		stream: stream, backup: backup, header: s.node.NewHeader(0), remainingBytes: backup.imageBytes,
+	}
+	err = captured.WriteStream(sender, snapshot.FormatBackup)
 	if errors.Is(err, errBackupStalled) {
 		return errBackupStalled
 	}

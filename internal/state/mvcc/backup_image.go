@@ -3,17 +3,20 @@ package mvcc
 import (
 	"iter"
 	"slices"
-	"unsafe"
 
 	"quorate/internal/kv"
 )
 
 // redactor finds the records of a capture that no request can read: the dead ones, those of compacted
 // events that have not expired yet, and the values that the events of the compaction revision replaced.
+// It does not refer to the capture's chunks, which a backup drops as it proceeds.
 type redactor struct {
-	*Capture
+	compactSequence uint64
 	// changedKeys has the keys of the captured events up to the compaction revision.
 	changedKeys map[string]compactedChanges
+	// deadRecords has the bitmap that each chunk has once all compacted events have expired.
+	deadRecords [][]byte
+	buffer      []byte
 }
 
 type compactedChanges struct {
@@ -23,61 +26,69 @@ type compactedChanges struct {
 }
 
 // BuildBackupImage is BuildImage with zeros in place of all compacted keys and values.
-// It reads every record, but the image copies only one chunk at a time.
+// The image copies only one chunk at a time.
 func (c *Capture) BuildBackupImage() kv.Image {
-	r := redactor{c, map[string]compactedChanges{}}
-	for chunkIndex := range c.chunks {
-		r.collectChangedKeys(chunkIndex)
+	r := &redactor{
+		compactSequence: c.compactSequence, changedKeys: map[string]compactedChanges{},
+		deadRecords: slices.Clone(c.metadata.deadRecords),
+	}
+	for _, chunkIndex := range c.eventChunks {
+		r.collectChangedKeys(c.chunks[chunkIndex], r.deadRecords[chunkIndex], &c.metadata)
+	}
+	if c.compactSequence > c.metadata.firstSequence {
+		for chunkIndex, chunk := range c.chunks {
+			r.markCompactedRecords(chunkIndex, chunk)
+		}
 	}
 	expired := *c
-	expired.metadata.firstSequence, expired.metadata.deadRecords = c.compactSequence, nil
-	for chunkIndex := range c.chunks {
-		expired.metadata.deadRecords = append(expired.metadata.deadRecords, r.markCompactedRecords(chunkIndex))
-	}
+	expired.metadata.firstSequence = c.compactSequence
+	expired.metadata.deadRecords = r.deadRecords
 	image := expired.BuildImage()
-	var buffer []byte
-	image.ReadRedactedChunk = func(chunkIndex int) []byte {
-		buffer = append(buffer[:0], c.chunks[chunkIndex]...)
-		for record := range scanRecords(buffer, expired.metadata.deadRecords[chunkIndex]) {
-			if record.isDead {
-				clear(record.Key)
-				clear(record.Value)
-			} else if record.sequence < c.compactSequence && r.changedKeys[string(record.Key)].isChangedAtCompactRevision {
-				clear(record.Value)
-			}
-		}
-		return buffer
-	}
+	image.RedactChunk = r.redactChunk
 	return image
 }
 
-func (r redactor) collectChangedKeys(chunkIndex int) {
-	for record := range scanRecords(r.chunks[chunkIndex], r.metadata.deadRecords[chunkIndex]) {
-		if record.isDead || record.sequence < r.metadata.firstSequence || record.ModRevision > r.metadata.compactRevision {
+func (r *redactor) redactChunk(chunkIndex int, chunk []byte) []byte {
+	if len(r.deadRecords[chunkIndex]) == 0 && len(r.changedKeys) == 0 {
+		return chunk
+	}
+	r.buffer = append(r.buffer[:0], chunk...)
+	for record := range scanRecords(r.buffer, r.deadRecords[chunkIndex]) {
+		if record.isDead {
+			clear(record.Key)
+			clear(record.Value)
+		} else if record.sequence < r.compactSequence && r.changedKeys[string(record.Key)].isChangedAtCompactRevision {
+			clear(record.Value)
+		}
+	}
+	return r.buffer
+}
+
+func (r *redactor) collectChangedKeys(chunk, deadRecords []byte, metadata *imageMetadata) {
+	for record := range scanRecords(chunk, deadRecords) {
+		if record.isDead || record.sequence < metadata.firstSequence || record.ModRevision > metadata.compactRevision {
 			continue
 		}
-		// Chunks are immutable.
-		key := unsafe.String(unsafe.SliceData(record.Key), len(record.Key))
-		changes := r.changedKeys[key]
+		changes := r.changedKeys[string(record.Key)]
 		if record.sequence < r.compactSequence {
 			changes.lastSequence = max(changes.lastSequence, record.sequence)
 		} else {
 			changes.isChangedAtCompactRevision = true
 		}
-		r.changedKeys[key] = changes
+		r.changedKeys[string(record.Key)] = changes
 	}
 }
 
-// markCompactedRecords returns the bitmap of dead records that a chunk has once all compacted events have expired.
-func (r redactor) markCompactedRecords(chunkIndex int) []byte {
-	bitmap := slices.Clone(r.metadata.deadRecords[chunkIndex])
-	for record := range scanRecords(r.chunks[chunkIndex], nil) {
-		if record.sequence < r.compactSequence && (record.Version == 0 || record.sequence < r.changedKeys[string(record.Key)].lastSequence) {
+func (r *redactor) markCompactedRecords(chunkIndex int, chunk []byte) {
+	bitmap := slices.Clone(r.deadRecords[chunkIndex])
+	for record := range scanRecords(chunk, nil) {
+		if record.sequence < r.compactSequence &&
+			(record.Version == 0 || record.sequence < r.changedKeys[string(record.Key)].lastSequence) {
 			bitmap = append(bitmap, make([]byte, max(record.index/8+1-len(bitmap), 0))...)
 			bitmap[record.index/8] |= 1 << (record.index % 8)
 		}
 	}
-	return bitmap
+	r.deadRecords[chunkIndex] = bitmap
 }
 
 type scannedRecord struct {

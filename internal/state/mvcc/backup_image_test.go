@@ -28,8 +28,8 @@ func TestBackupImageHoldsExactlyTheReadableValues(t *testing.T) {
 		}
 		image := h.store.Capture().BuildBackupImage()
 		var chunks [][]byte
-		for index := range image.Chunks {
-			chunks = append(chunks, bytes.Clone(image.ReadRedactedChunk(index)))
+		for index, chunk := range image.Chunks {
+			chunks = append(chunks, bytes.Clone(image.RedactChunk(index, chunk)))
 		}
 		image.Chunks = chunks
 		checkError(t, "Restore", h.store.Restore(image, nil), nil)

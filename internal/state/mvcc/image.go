@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"quorate/internal/kv"
 )
@@ -30,8 +31,12 @@ type imageMetadata struct {
 type Capture struct {
 	metadata imageMetadata
 	chunks   [][]byte
+	// releaseFlags has the isReleased of each chunk's slab.
+	releaseFlags []*atomic.Bool
 	// compactSequence is the first event of the compaction revision or a later one.
 	compactSequence uint64
+	// eventChunks lists the indexes of the chunks that hold a retained event.
+	eventChunks []int
 }
 
 // Capture records the current content, in time proportional to the number of slabs. See HasPendingDeletion.
@@ -54,7 +59,11 @@ func (s *Store) Capture() *Capture {
 	for id := uint64(1); id <= uint64(slabs.lastID); id++ {
 		if b := slabs.table.getElement(id); b != nil && b.deadBytes < b.usedBytes {
 			b.isBitmapShared = true
+			if b.lastSequence >= current.history.firstSequence {
+				capture.eventChunks = append(capture.eventChunks, len(capture.chunks))
+			}
 			capture.chunks = append(capture.chunks, b.data[:b.usedBytes:b.usedBytes])
+			capture.releaseFlags = append(capture.releaseFlags, b.isReleased)
 			capture.metadata.deadRecords = append(capture.metadata.deadRecords, b.deadRecords)
 		}
 	}
@@ -74,7 +83,9 @@ func (c *Capture) BuildImage() kv.Image {
 	for _, bitmap := range m.deadRecords {
 		data = append(binary.AppendUvarint(data, uint64(len(bitmap))), bitmap...)
 	}
-	return kv.Image{Metadata: data, Chunks: c.chunks}
+	releaseFlags := c.releaseFlags
+	isChunkReleased := func(index int) bool { return releaseFlags[index].Load() }
+	return kv.Image{Metadata: data, Chunks: c.chunks, IsChunkReleased: isChunkReleased}
 }
 
 func decodeImageMetadata(image kv.Image) (imageMetadata, error) {

@@ -21,7 +21,12 @@ func (s *Store) Restore(image kv.Image, visitLeased func(KeyID, KeyValue)) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedImage, err)
 	}
-	s.state.Store(restored)
+	former := &s.state.Swap(restored).slabs
+	for id := uint64(1); id <= uint64(former.lastID); id++ {
+		if b := former.table.getElement(id); b != nil {
+			b.isReleased.Store(true)
+		}
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
 )
@@ -29,6 +30,8 @@ type slab struct {
 	isSealed bool
 	// isRetired means that the slab remains in the table only for earlier readers.
 	isRetired bool
+	// isReleased is set when the slab leaves the store. It is an object of its own, which does not retain data.
+	isReleased *atomic.Bool
 }
 
 func (b *slab) isDead(recordIndex int) bool {
@@ -79,7 +82,7 @@ func (s *state) readRecord(ref recordRef, kv *KeyValue) []byte {
 
 func (s *state) addSlab(data []byte) *slab {
 	set := &s.slabs
-	added := &slab{data: data}
+	added := &slab{data: data, isReleased: new(atomic.Bool)}
 	if count := len(set.freeIDs); count > 0 {
 		added.id, set.freeIDs = set.freeIDs[count-1], set.freeIDs[:count-1]
 	} else if set.lastID++; set.lastID <= maxSlabID {
@@ -164,6 +167,7 @@ func (s *state) retireSlabIfDead(b *slab) {
 // releaseSlab leaves a retired slab to the garbage collector, which keeps it for as long
 // as a caller or an image holds a slice of it.
 func (s *state) releaseSlab(b *slab) {
+	b.isReleased.Store(true)
 	s.slabs.table.setElement(uint64(b.id), nil)
 	s.slabs.data.setElement(uint64(b.id), nil)
 	s.slabs.freeIDs = append(s.slabs.freeIDs, b.id)

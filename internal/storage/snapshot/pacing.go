@@ -44,7 +44,7 @@ type saveSchedule struct {
 
 func (s *Store) newSchedule(totalBytes int64, exchangeProgress ProgressExchange) *saveSchedule {
 	if exchangeProgress == nil {
-		return &saveSchedule{}
+		return &saveSchedule{fileSystem: s.fileSystem}
 	}
 	return &saveSchedule{
 		fileSystem: s.fileSystem, exchangeProgress: exchangeProgress, totalBytes: totalBytes, isDueAtOnce: s.minimizesMemory,
@@ -86,7 +86,7 @@ func (s *saveSchedule) runFileTasks(taskCount int, run func(worker, task int) er
 	background := s.background
 	var count int
 	for first := 0; first < taskCount && err == nil; first += count {
-		if background == nil || s.getLagBytes() <= maxSerialLagBytes {
+		if background != nil && s.getLagBytes() <= maxSerialLagBytes {
 			count, err = 1, run(0, first)
 			continue
 		}

@@ -49,7 +49,7 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 	if pending.GetIndex() < s.savedIndex {
 		return nil
 	}
-	manifest, previousFileNumber := pending.manifest, s.lastFileNumber
+	manifest, previousFileNumber := pending.manifest, s.lastFileNumber.Load()
 	writes, err := s.planWrites(pending)
 	if err != nil {
 		return err
@@ -98,7 +98,13 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		}
 		return err
 	}
+	return s.commitManifest(ctx, manifest, pending.keys, schedule)
+}
 
+// commitManifest replaces the saved snapshot by one whose files are synced, and removes the obsolete files.
+func (s *Store) commitManifest(
+	ctx context.Context, manifest *description, keys []chunkKey, schedule *saveSchedule,
+) error {
 	// The blobs' names must be durable before the manifest that refers to them.
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 		return err
@@ -107,7 +113,8 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, manifestName), encodeHeader(manifestMagic, manifest)); err != nil {
 		return err
 	}
-	s.recordSavedSnapshot(manifest, pending.keys)
+	s.recordSavedSnapshot(manifest, keys)
+	isReferenced := listFileNumbers(slices.Values(manifest.Blobs))
 	s.keepUnusedSources(isReferenced)
 	s.removeBlobs(ctx, schedule, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
 	return nil
@@ -182,7 +189,7 @@ func (s *Store) removeBlobs(ctx context.Context, schedule *saveSchedule, isObsol
 	names, _ := s.fileSystem.ListDirectory(s.directory)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		fileNumber := parseFileNumber(name)
-		return fileNumber == 0 || !isObsolete(fileNumber)
+		return fileNumber == 0 || !isObsolete(fileNumber) || s.staged.containsFile(fileNumber)
 	})
 	_ = schedule.runFileTasks(len(names), func(_, task int) error {
 		if err := schedule.waitForBudget(ctx, removalCostBytes); err != nil {

@@ -236,8 +236,8 @@ func TestStreamRoundTripsWithBackupTrailer(t *testing.T) {
 	for _, expected := range []*Snapshot{{}, makeSnapshot(random, 1, 0, 511, 1), makeSnapshot(random, 2, maxUnbackedBytes+7)} {
 		stream := encodeStream(t, expected)
 		digest := sha256.Sum256(stream[:len(stream)-sha256.Size])
-		if len(stream)%512 != 32 || !bytes.HasSuffix(stream, digest[:]) || GetStreamSize(expected) != int64(len(stream)) {
-			t.Fatalf("stream has %d bytes, GetStreamSize is %d, expected equal sizes and a SHA-256 trailer", len(stream), GetStreamSize(expected))
+		if len(stream)%512 != 32 || !bytes.HasSuffix(stream, digest[:]) || NewOutgoing(expected).GetSize(FormatBackup) != int64(len(stream)) {
+			t.Fatalf("stream has %d bytes, GetSize is %d, expected equal sizes and a SHA-256 trailer", len(stream), NewOutgoing(expected).GetSize(FormatBackup))
 		}
 		reader := bytes.NewReader(append(stream, 1))
 		actual, err := Read(reader)

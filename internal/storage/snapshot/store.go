@@ -12,10 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/platform/progress"
 	"quorate/internal/storage/vfs"
 )
 
@@ -32,8 +34,10 @@ type Options struct {
 	BytesPerSecond int64
 	// MinimizesMemory makes every save run at full speed and with small buffers, because it keeps overwritten data in memory until it ends.
 	MinimizesMemory bool
-	// ObserveLoad, if set, receives the size of a snapshot before Load reads it.
+	// ObserveLoad, if set, receives the size of a snapshot before Load or Receive reads it into memory.
 	ObserveLoad func(totalBytes int64)
+	// Progress, if set, tracks loads and transfers.
+	Progress *progress.Tracker
 }
 
 // chunkKey identifies an immutable chunk without keeping it alive. Unlike an
@@ -55,16 +59,19 @@ func makeChunkKeys(chunks [][]byte) []chunkKey {
 }
 
 // Store keeps one snapshot in a directory: a file per blob, and a manifest whose atomic
-// replacement commits a snapshot. Its methods exclude each other.
+// replacement commits a snapshot. Loads and saves exclude each other, and transfers run beside them.
 type Store struct {
 	fileSystem      vfs.FS
 	directory       string
 	bytesPerSecond  int64
 	minimizesMemory bool
 	observeLoad     func(totalBytes int64)
+	progress        *progress.Tracker
 
-	mutex          sync.Mutex
-	lastFileNumber uint64
+	lastFileNumber atomic.Uint64
+	staged         stagedFiles
+
+	mutex sync.Mutex
 	// savedIndex is that of the snapshot that was last loaded or saved.
 	savedIndex uint64
 	// savedChunks holds its chunks, and those that interrupted saves have synced since.
@@ -87,18 +94,15 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	s := &Store{
 		fileSystem: fileSystem, directory: directory, minimizesMemory: options.MinimizesMemory, observeLoad: options.ObserveLoad,
 		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
-		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}},
+		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}}, progress: options.Progress,
 	}
 	for _, name := range names {
-		s.lastFileNumber = max(s.lastFileNumber, parseFileNumber(name))
+		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), parseFileNumber(name)))
 	}
 	return s, nil
 }
 
-func (s *Store) allocateFileNumber() uint64 {
-	s.lastFileNumber++
-	return s.lastFileNumber
-}
+func (s *Store) allocateFileNumber() uint64 { return s.lastFileNumber.Add(1) }
 
 func (s *Store) getBlobPath(fileNumber uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", fileNumber, blobSuffix))
@@ -133,9 +137,12 @@ func (s *Store) Load() (*Snapshot, error) {
 	if s.observeLoad != nil {
 		s.observeLoad(int64(manifest.countBlobBytes()))
 	}
+	task := s.progress.StartTask("reading the snapshot", int64(manifest.countBlobBytes()))
+	defer task.Finish()
 	blobs := make([][]byte, len(manifest.Blobs))
 	err = vfs.RunParallel(s.fileSystem, len(blobs), func(index int) (err error) {
 		blobs[index], err = s.readBlob(&manifest.Blobs[index])
+		task.AddBytes(len(blobs[index]))
 		return err
 	})
 	if err != nil {

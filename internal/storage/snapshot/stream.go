@@ -5,110 +5,127 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
+
+	"github.com/zeebo/xxh3"
 )
 
-// A stream is the header, the blobs, zeros up to a multiple of streamAlignment, and the SHA-256 of
-// all that. It is also the backup file: `etcdctl snapshot save` requires this padding and trailer.
+// StreamFormat is the magic of a stream. A stream is the header, the blobs, zeros up to a multiple
+// of streamAlignment, and a checksum of all that.
+type StreamFormat string
+
+const (
+	// FormatBackup has the SHA-256 that `etcdctl snapshot save` requires. Release 0.4 reads no other format.
+	FormatBackup StreamFormat = streamMagic
+	// FormatPeer has an XXH3, which takes a tenth of the time.
+	FormatPeer StreamFormat = "QUORPEER"
+)
+
 const (
 	streamAlignment = 512
 	// maxUnbackedBytes bounds an allocation whose length the received bytes do not yet justify.
 	maxUnbackedBytes = 16 << 20
 )
 
+func (f StreamFormat) newDigest() hash.Hash {
+	if f == FormatPeer {
+		return xxh3.New()
+	}
+	return sha256.New()
+}
+
 func getPaddingBytes(headerBytes int, d *description) int {
 	return -(headerBytes + d.countBlobBytes()) & (streamAlignment - 1)
 }
 
-// listStreamParts returns the stream without its trailer.
-func listStreamParts(s *Snapshot) [][]byte {
-	d := s.buildDescription()
-	header := encodeHeader(streamMagic, d)
-	return append(append([][]byte{header}, s.listBlobs()...), make([]byte, getPaddingBytes(len(header), d)))
-}
-
-// GetStreamSize returns the number of bytes that Write writes for s.
-func GetStreamSize(s *Snapshot) int64 {
-	size := int64(sha256.Size)
-	for _, part := range listStreamParts(s) {
-		size += int64(len(part))
-	}
-	return size
-}
-
-// Write writes s as a stream, for a peer or a backup file. Each chunk is one call of w.Write.
-func Write(w io.Writer, s *Snapshot) error {
-	digest := sha256.New()
-	// The header and the metadata precede the chunks.
-	const firstChunkPart = 2
-	for index, part := range listStreamParts(s) {
-		if len(part) == 0 {
-			continue
-		}
-		if chunkIndex := index - firstChunkPart; s.Image.ReadRedactedChunk != nil && chunkIndex >= 0 && chunkIndex < len(s.Image.Chunks) {
-			part = s.Image.ReadRedactedChunk(chunkIndex)
-		}
-		if _, err := io.MultiWriter(w, digest).Write(part); err != nil {
-			return fmt.Errorf("write snapshot stream: %w", err)
-		}
-	}
-	if _, err := w.Write(digest.Sum(nil)); err != nil {
-		return fmt.Errorf("write snapshot stream trailer: %w", err)
-	}
-	return nil
-}
+// Write writes s as a backup file.
+func Write(w io.Writer, s *Snapshot) error { return NewOutgoing(s).WriteStream(w, FormatBackup) }
 
 // Read consumes exactly one stream from r. Truncated or altered input yields ErrDamaged.
 // The allocated memory is proportional to the bytes received, whatever lengths they declare.
 func Read(r io.Reader) (*Snapshot, error) {
-	digest := sha256.New()
-	hashedReader := io.TeeReader(r, digest)
-	header, err := readToLength(hashedReader, nil, headerPrefixBytes)
+	stream, err := openStream(r)
 	if err != nil {
 		return nil, err
 	}
-	headerBytes, err := getHeaderBytes(streamMagic, header)
-	if err != nil {
-		return nil, err
-	}
-	if header, err = readToLength(hashedReader, header, headerBytes); err != nil {
-		return nil, err
-	}
-	d, err := decodeHeader(streamMagic, header)
-	if err != nil {
-		return nil, err
-	}
-	blobs := make([][]byte, len(d.Blobs))
-	for index, blob := range d.Blobs {
-		if blobs[index], err = readToLength(hashedReader, nil, blob.Length); err != nil {
+	blobs := make([][]byte, len(stream.Blobs))
+	for index, blob := range stream.Blobs {
+		if blobs[index], err = readToLength(stream.content, nil, blob.Length); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := readToLength(hashedReader, nil, getPaddingBytes(headerBytes, d)); err != nil {
+	if err := stream.verifyTrailer(); err != nil {
 		return nil, err
 	}
-	trailer, err := readToLength(r, nil, sha256.Size)
+	return stream.buildSnapshot(blobs), nil
+}
+
+// streamReader is a stream whose header has been read.
+type streamReader struct {
+	*description
+	source io.Reader
+	// content is source, and adds what it returns to digest.
+	content      io.Reader
+	digest       hash.Hash
+	paddingBytes int
+}
+
+func openStream(r io.Reader) (*streamReader, error) {
+	header, err := readToLength(r, nil, headerPrefixBytes)
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(trailer, digest.Sum(nil)) {
-		return nil, fmt.Errorf("%w: SHA-256 is %x, expected %x", ErrDamaged, digest.Sum(nil), trailer)
+	format := FormatBackup
+	if bytes.HasPrefix(header, []byte(FormatPeer)) {
+		format = FormatPeer
 	}
-	return d.buildSnapshot(blobs), nil
+	headerBytes, err := getHeaderBytes(string(format), header)
+	if err != nil {
+		return nil, err
+	}
+	if header, err = readToLength(r, header, headerBytes); err != nil {
+		return nil, err
+	}
+	d, err := decodeHeader(string(format), header)
+	if err != nil {
+		return nil, err
+	}
+	digest := format.newDigest()
+	digest.Write(header)
+	return &streamReader{d, r, io.TeeReader(r, digest), digest, getPaddingBytes(headerBytes, d)}, nil
 }
 
-// readToLength extends content from r to length bytes, growing the allocation as they arrive.
+// verifyTrailer consumes what follows the last blob.
+func (r *streamReader) verifyTrailer() error {
+	if _, err := readToLength(r.content, nil, r.paddingBytes); err != nil {
+		return err
+	}
+	trailer, err := readToLength(r.source, nil, r.digest.Size())
+	if err != nil {
+		return err
+	}
+	if checksum := r.digest.Sum(nil); !bytes.Equal(trailer, checksum) {
+		return fmt.Errorf("%w: checksum is %x, expected %x", ErrDamaged, checksum, trailer)
+	}
+	return nil
+}
+
+// readToLength extends content from r to length bytes. Past its capacity, it grows the allocation as they arrive.
 func readToLength(r io.Reader, content []byte, length int) ([]byte, error) {
 	for len(content) < length {
-		extended := make([]byte, min(length, max(2*len(content), maxUnbackedBytes)))
-		_, err := io.ReadFull(r, extended[copy(extended, content):])
+		if len(content) == cap(content) {
+			content = append(make([]byte, 0, min(length, max(2*len(content), maxUnbackedBytes))), content...)
+		}
+		end := min(length, cap(content))
+		_, err := io.ReadFull(r, content[len(content):end])
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, fmt.Errorf("%w: stream is truncated", ErrDamaged)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read snapshot stream: %w", err)
 		}
-		content = extended
+		content = content[:end]
 	}
 	return content, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -169,10 +170,15 @@ func (n *testNode) ReceiveFrame(from raft.MemberID, frame []byte) {
 	n.updateState(func(state *nodeState) { state.frames = append(state.frames, bytes.Clone(frame)) })
 }
 
-func (n *testNode) ReceiveSnapshot(_ raft.MemberID, header []byte, s *snapshot.Snapshot) {
+func (n *testNode) ReceiveSnapshot(_ raft.MemberID, header []byte, stream io.Reader) error {
+	s, err := snapshot.Read(stream)
+	if err != nil {
+		return err
+	}
 	n.updateState(func(state *nodeState) {
 		state.frames, state.snapshots = append(state.frames, header), append(state.snapshots, s)
 	})
+	return nil
 }
 
 func (n *testNode) ReportPeerDown(id raft.MemberID) {

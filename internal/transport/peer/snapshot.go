@@ -15,6 +15,8 @@ const (
 	// snapshotTimeoutFactor multiplies Options.Timeout for one step of a transfer.
 	snapshotTimeoutFactor = 5
 	snapshotStepBytes     = 256 << 10
+	// peerFormatVersion is the first cluster version whose releases read snapshot.FormatPeer.
+	peerFormatVersion = 5
 )
 
 // progressStream closes its connection when a transfer makes no progress for timeout.
@@ -60,12 +62,12 @@ func (s *progressStream) finishTransfer(err error) error {
 
 // SendSnapshot transfers s on a connection of its own. It calls done once, on another
 // goroutine; nil means that the peer received all of s and passed it to its replica.
-func (t *Transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error)) {
+func (t *Transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Outgoing, done func(error)) {
 	headerFrame := appendFrame(nil, kindData, header)
 	go func() { done(t.transferSnapshot(to, headerFrame, s)) }()
 }
 
-func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *snapshot.Snapshot) error {
+func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *snapshot.Outgoing) error {
 	l := (*t.links.Load())[to]
 	if l == nil {
 		return fmt.Errorf("member %x is unknown", to)
@@ -74,9 +76,13 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if err != nil {
 		return err
 	}
+	format := snapshot.FormatPeer
+	if c.remote.SupportedVersion < peerFormatVersion {
+		format = snapshot.FormatBackup
+	}
 	stream := t.newProgressStream(c)
 	if _, err = stream.Write(headerFrame); err == nil {
-		err = snapshot.Write(stream, s)
+		err = s.WriteStream(stream, format)
 	}
 	if err == nil {
 		_, err = readFrameOfKind(stream, kindSnapshotReceived, 0)
@@ -152,11 +158,9 @@ func (t *Transport) deliverSnapshot(from raft.MemberID, stream *progressStream) 
 	if err != nil {
 		return err
 	}
-	s, err := snapshot.Read(reader)
-	if err != nil {
+	if err := t.handler.ReceiveSnapshot(from, header, reader); err != nil {
 		return err
 	}
-	t.handler.ReceiveSnapshot(from, header, s)
 	_, err = stream.Write(appendFrame(nil, kindSnapshotReceived, nil))
 	return err
 }

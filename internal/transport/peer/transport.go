@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,6 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
-	"quorate/internal/storage/snapshot"
 	"quorate/internal/transport/listener"
 )
 
@@ -34,7 +34,8 @@ const handshakeCoreCount = 2
 type Handler interface {
 	// ReceiveFrame may keep frame only if it has at least raft.MinSharedDataBytes.
 	ReceiveFrame(from raft.MemberID, frame []byte)
-	ReceiveSnapshot(from raft.MemberID, header []byte, s *snapshot.Snapshot)
+	// ReceiveSnapshot consumes one snapshot stream.
+	ReceiveSnapshot(from raft.MemberID, header []byte, stream io.Reader) error
 	// ReportPeerDown means that the connection closed and the peer's host refused a new one.
 	ReportPeerDown(id raft.MemberID)
 	// ReportPeerConnected means that Send uses another connection, so earlier frames may be lost.

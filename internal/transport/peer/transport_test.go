@@ -205,14 +205,14 @@ func TestSnapshotTransfer(t *testing.T) {
 			Image:      kv.Image{Metadata: []byte("metadata"), Chunks: [][]byte{bytes.Repeat([]byte("chunk"), 1<<18)}},
 		}
 		results := make(chan error)
-		first.SendSnapshot(2, []byte("header"), expected, func(err error) { results <- err })
+		first.SendSnapshot(2, []byte("header"), snapshot.NewOutgoing(expected), func(err error) { results <- err })
 		testutil.RequireNoError(t, <-results)
 		difference := cmp.Diff([]*snapshot.Snapshot{expected}, second.getState().snapshots, cmp.Comparer(bytes.Equal))
 		if difference != "" || !second.hasFrame("header") {
 			t.Fatalf("snapshot or header differs: %s", difference)
 		}
 		second.Close()
-		first.SendSnapshot(2, nil, expected, func(err error) { results <- err })
+		first.SendSnapshot(2, nil, snapshot.NewOutgoing(expected), func(err error) { results <- err })
 		if <-results == nil {
 			t.Fatal("transfer to a closed peer succeeded")
 		}
