@@ -39,9 +39,11 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 		if err == nil {
 			return l, nil
 		}
+		isOverdue := l.sharedSession.getTimeUntil(stopFraction) <= 0
+		hasExpired := isOverdue && (errors.Is(err, ErrLockLost) || errors.Is(err, ErrLeaseEnded))
 		// The caller has started no work, so the contender is released at once.
 		_ = l.releaseLock(err, maxWithdrawalWait)
-		if !l.shouldQueueAgain(ctx, err) {
+		if !hasExpired && !l.shouldQueueAgain(ctx, err) {
 			return nil, err
 		}
 		if ctx.Err() != nil {
@@ -71,13 +73,7 @@ func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) er
 	case <-l.granted:
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
-		if l.acceptGrant() {
-			return nil
-		}
-		sleepUnlessDone(ctx, minRetryDelay)
-	}
-	return context.Cause(ctx)
+	return l.waitForPeriod(ctx)
 }
 
 // createContender sets Token, and starts to follow the contender's state.
@@ -138,15 +134,4 @@ func (l *Lock) convertAcquireErrorLocked(ctx context.Context, err error) error {
 	default:
 		return rpctypes.Error(err)
 	}
-}
-
-// acceptGrant succeeds only with a recent renewal, because the lease may be near its end after an outage.
-func (l *Lock) acceptGrant() (isHeld bool) {
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	if l.state != lockGranted || l.ctx.Err() != nil || l.getTimeUntil(grantFraction) <= 0 {
-		return false
-	}
-	l.state = lockHeld
-	return true
 }

@@ -67,6 +67,8 @@ type Config struct {
 	Username, Password string
 	// TTL is the time until the locks of a dead process are released. It is rounded up to seconds.
 	TTL time.Duration
+	// SuspensionTimeout ends a lock that has been suspended for so long: see Lock.RunSuspendable. 0 means no limit.
+	SuspensionTimeout time.Duration
 	// Owner identifies this process in `quorate locks`. The default is the host name and the process ID.
 	Owner string
 	// ReleasesAtExit binds every lease to this process, as Session.BindToProcesses does, so its locks pass on as soon
@@ -87,6 +89,8 @@ type Client struct {
 	ttlSeconds     int64
 	owner          string
 	releasesAtExit bool
+	// suspensionTimeout is 0 without a limit.
+	suspensionTimeout time.Duration
 	// deadlineChecks starts enforceDeadlines with the first session.
 	deadlineChecks sync.Once
 	// waiterProbes limits the probes of the main connection to those that one lease causes.
@@ -104,6 +108,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	if config.TTL < 0 {
 		return nil, fmt.Errorf("TTL is %v, expected a positive duration", config.TTL)
+	}
+	if config.SuspensionTimeout < 0 {
+		return nil, fmt.Errorf("SuspensionTimeout is %v, expected a positive duration or 0", config.SuspensionTimeout)
 	}
 	connection, err := newConnection(config)
 	if err != nil {
@@ -125,6 +132,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.releasesAtExit = config.ReleasesAtExit
 	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
+	c.suspensionTimeout = config.SuspensionTimeout
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)
 	return c, nil
 }

@@ -5,21 +5,28 @@ import (
 	"time"
 )
 
-// deadlineOwner is a Session or a Lock.
-type deadlineOwner interface {
-	// checkDeadline ends the owner's context if its deadline has passed.
-	checkDeadline()
-}
-
 // deadlineContext checks the deadline in Err, so that a process that was paused need not wait for a timer.
 type deadlineContext struct {
 	context.Context
-	owner deadlineOwner
+	// checkDeadline ends the context if its deadline has passed.
+	checkDeadline func()
 }
 
 func (c deadlineContext) Err() error {
-	c.owner.checkDeadline()
+	c.checkDeadline()
 	return c.Context.Err()
+}
+
+// joinWorkContext is joinContexts for a lockCtx of Lock.Context, whose deadline the result checks in Err too.
+func joinWorkContext(parent, lockCtx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := joinContexts(parent, lockCtx)
+	checkDeadline := func() {
+		if lockCtx.Err() != nil {
+			cancel(context.Cause(lockCtx))
+		}
+	}
+	checkDeadline()
+	return deadlineContext{ctx, checkDeadline}, cancel
 }
 
 func (s *Session) checkDeadline() {
@@ -54,13 +61,17 @@ func (c *Client) enforceDeadlines() {
 func (s *Session) checkDeadlinesLocked(now time.Duration) (delay time.Duration) {
 	renewalSendTime := s.renewalSendTime.Load()
 	delay = time.Duration(renewalSendTime) + s.scaleTTL(stopFraction) - now
-	if delay <= 0 {
-		s.endSessionLocked(ErrLeaseUnconfirmed)
+	isOverdue := delay <= 0
+	if isOverdue {
 		delay = s.ttl
+		if !s.outlastsOutageLocked() {
+			s.endSessionLocked(ErrLeaseUnconfirmed)
+		}
 	}
+	// The session's deadline covers the locks that its last renewal has extended, unless the session outlasts it.
+	coversLocks := !isOverdue || s.ctx.Err() != nil
 	for l := range s.locks {
-		// The session's deadline covers the locks that its last renewal has extended.
-		if l.state != lockHeld || l.confirmedTime.Load() >= renewalSendTime {
+		if l.state != lockHeld || coversLocks && l.confirmedTime.Load() >= renewalSendTime {
 			continue
 		}
 		if lockDelay := l.getTimeUntil(stopFraction); lockDelay > 0 {
@@ -69,7 +80,7 @@ func (s *Session) checkDeadlinesLocked(now time.Duration) (delay time.Duration) 
 		}
 		l.checkDeadlineLocked()
 		// The lease may live on for other locks, so this one must be released in place of its expiry.
-		if l.GetRemainingTTL() <= 0 && !l.isRevocationDeferred {
+		if l.ctx.Err() != nil && l.GetRemainingTTL() <= 0 && !l.isRevocationDeferred {
 			l.startReleaseLocked()
 		}
 	}
@@ -78,10 +89,15 @@ func (s *Session) checkDeadlinesLocked(now time.Duration) (delay time.Duration) 
 
 // checkDeadlineLocked leaves a waiter in its queue while its lease lives, because it protects no work.
 func (l *Lock) checkDeadlineLocked() {
-	if s := l.session.Load(); s.getTimeUntil(stopFraction) <= 0 {
-		s.endSessionLocked(ErrLeaseUnconfirmed)
+	if l.state != lockHeld {
+		return
 	}
-	if l.state == lockHeld && l.getTimeUntil(stopFraction) <= 0 {
+	overdueDuration := -l.getTimeUntil(stopFraction)
+	switch timeout := l.client.suspensionTimeout; {
+	case overdueDuration < 0:
+	case l.isSuspendable && (timeout == 0 || overdueDuration < timeout):
+		l.period.Load().cancel(ErrSuspended)
+	default:
 		l.endLockLocked(ErrLeaseUnconfirmed)
 	}
 }

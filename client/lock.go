@@ -44,8 +44,10 @@ type Lock struct {
 	Token int64
 
 	client *Client
+	// ctx ends when the lock is lost or released. period is nil until the lock is held, and its context is a child of ctx.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	period atomic.Pointer[workPeriod]
 	slot   *leaseSlot
 	// isLoginSkipped means that Acquire was sent without the configured user, because auth was disabled.
 	isLoginSkipped bool
@@ -75,6 +77,9 @@ type Lock struct {
 	isAcquireUnanswered  bool
 	isKeyDeleted         bool
 	isRevocationDeferred bool
+	isSuspendable        bool
+	// confirmed is nil, or is closed at the next confirmation.
+	confirmed chan struct{}
 }
 
 // Lock waits for the lock name, in order of arrival. ctx limits only the wait. After an error, the lock is not held.
@@ -143,7 +148,10 @@ func (c *Client) tryFreeLocks(ctx context.Context, names []string) (*Lock, error
 // Context returns a context for the work that the lock protects. It ends like that of a Session, 30% of the TTL before
 // the lock can expire, and with the cause ErrLockLost soon after the lock is broken. Unless its key is deleted, the
 // lock stays held until Unlock or the end of GetRemainingTTL, so that the work has time to stop.
-func (l *Lock) Context() context.Context { return deadlineContext{l.ctx, l} }
+// A context that has ended stays so: after a suspension, Context returns a new one.
+func (l *Lock) Context() context.Context {
+	return deadlineContext{l.period.Load().ctx, l.checkDeadline}
+}
 
 // GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
 func (l *Lock) GetTTL() time.Duration { return l.session.Load().GetTTL() }

@@ -79,6 +79,8 @@ type Session struct {
 	locks        map[*Lock]struct{}
 	keyBytes     int
 	verification verificationState
+	// isRenewalRejected refers to the last answer. A rejection is no outage, so nothing waits for its end.
+	isRenewalRejected bool
 }
 
 // NewSession grants a lease of Config.TTL. ctx limits only this call.
@@ -131,7 +133,7 @@ func (s *Session) GetLease() clientv3.LeaseID { return clientv3.LeaseID(s.leaseI
 // Context returns a context that ends 30% of the TTL before the lease can expire.
 // context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded, ErrClusterChanged or ErrClosed.
 // The lease is not revoked during those 30%, except by Close.
-func (s *Session) Context() context.Context { return deadlineContext{s.ctx, s} }
+func (s *Session) Context() context.Context { return deadlineContext{s.ctx, s.checkDeadline} }
 
 // GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
 func (s *Session) GetTTL() time.Duration { return s.ttl }
@@ -230,6 +232,7 @@ func (s *Session) sendRenewal() (isRenewed bool) {
 	answer := s.client.renewer.renewLease(s, s.scaleTTL(retryFraction))
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
+	s.isRenewalRejected = answer.err != nil
 	s.checkDeadlinesLocked(readClock())
 	switch {
 	case answer.err != nil:

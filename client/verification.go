@@ -47,7 +47,7 @@ func (s *Session) extendLocksLocked(sendTime time.Duration, lossRevision int64) 
 		}
 		hasWaiter = hasWaiter || l.state == lockWaiting
 		if lossRevision > 0 && lossRevision <= l.verifiedRevision {
-			l.confirmedTime.Store(int64(sendTime))
+			l.recordConfirmationLocked(int64(sendTime))
 		} else {
 			s.requestVerificationLocked()
 		}
@@ -185,8 +185,8 @@ func (l *Lock) applyListingLocked(
 	contender, isListed := listed[contenderID{key: l.Key, token: l.Token}]
 	switch {
 	case err != nil:
-		// A holder ends at its deadline. A waiter has none, and could not learn of its grant.
-		if l.state != lockHeld && isDefinite(err) {
+		// A holder ends at its deadline. A waiter or a suspended holder has none, and would wait for ever.
+		if (l.state != lockHeld || l.period.Load().ctx.Err() != nil) && isDefinite(err) {
 			l.cancel(rpctypes.Error(err))
 		}
 	case !isListed:
@@ -194,7 +194,7 @@ func (l *Lock) applyListingLocked(
 	default:
 		l.recordStateLocked(contender.state, contender.revision)
 		if l.ctx.Err() == nil && l.verifiedRevision >= contender.revision {
-			l.confirmedTime.Store(max(l.confirmedTime.Load(), renewalSendTime))
+			l.recordConfirmationLocked(renewalSendTime)
 		}
 	}
 }

@@ -22,7 +22,8 @@ func newLockCommand() *cobra.Command {
 		Long: "Wait for the lock NAME, run COMMAND, release the lock and exit with COMMAND's exit code.\n\n" +
 			"COMMAND gets QUORATE_FENCING_TOKEN, QUORATE_LOCK_KEY and QUORATE_LOCK_LEASE, so a `quorate put`\n" +
 			"or `quorate del` inside it writes only while the lock is held. If the lease cannot be renewed,\n" +
-			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n\n" +
+			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n" +
+			"With --suspend they get SIGSTOP at 70% instead, and then SIGCONT if the lock is confirmed or SIGKILL if it is lost.\n\n" +
 			"With --break and no COMMAND, tell the holder with that fencing token to stop. The next holder starts\n" +
 			"when it has released the lock, or one TTL later. The replica logs it.",
 		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock jobs/nightly --break 412",
@@ -37,6 +38,7 @@ func newLockCommand() *cobra.Command {
 		},
 	}
 	options := addHolderFlags(command)
+	options.addSuspensionFlags(command)
 	breakRequest := addBreakFlags(command)
 	var program supervisor.Command
 	command.Flags().BoolVar(&program.ReleasesAtExit, "release-at-exit", false,
@@ -70,13 +72,16 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
 	context.AfterFunc(ctx, stopSignals)
-	environment, err := buildHolderEnvironment(ctx, holder)
-	if holder.Context().Err() != nil {
-		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", context.Cause(holder.Context()))
+	err := o.runWhileHeld(ctx, holder, func(ctx context.Context) (err error) {
+		program.Environment, err = buildHolderEnvironment(ctx, holder)
+		return err
+	})
+	if err != nil && holder.Context().Err() != nil {
+		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", err)
 	} else if err != nil {
 		return fmt.Errorf("command not started: %w", err)
 	}
-	program.Environment = environment
+	program.IsSuspendable = o.isSuspendable
 	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), program)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)

@@ -22,7 +22,9 @@ type holderOptions struct {
 	ttl         time.Duration
 	waitTimeout time.Duration
 	// hasExternalWork means that the protected work stops only after this process has exited.
-	hasExternalWork bool
+	hasExternalWork   bool
+	isSuspendable     bool
+	suspensionTimeout time.Duration
 }
 
 func addHolderFlags(command *cobra.Command) *holderOptions {
@@ -37,10 +39,15 @@ type acquireFunc func(locks *client.Client, ctx context.Context, name string) (*
 
 // runAsHolder acquires the lock name, calls run, and releases the lock. Renewals continue after a signal, until run returns.
 func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire acquireFunc, run func(*client.Lock) error) error {
-	if err := checkTTL(o.ttl); err != nil {
+	if err := cmp.Or(checkTTL(o.ttl), o.checkSuspensionFlags()); err != nil {
 		return err
 	}
-	locks, err := o.openLibraryClient(o.ttl)
+	if err := o.prepareConnection(); err != nil {
+		return err
+	}
+	config := o.buildLibraryConfig(o.ttl)
+	config.SuspensionTimeout = o.suspensionTimeout
+	locks, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -133,8 +140,37 @@ func (o *holderOptions) confirmTenure(signalCtx context.Context, holder *client.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer context.AfterFunc(signalCtx, func() { time.AfterFunc(o.timeout, cancel) })()
-	if _, err := confirmHolder(ctx, holder); err != nil {
+	return o.runWhileHeld(ctx, holder, func(ctx context.Context) error {
+		_, err := confirmHolder(ctx, holder)
+		return err
+	})
+}
+
+// runWhileHeld calls step, and with --suspend again after an outage. If that fails and the lock has ended, it returns why.
+func (o *holderOptions) runWhileHeld(ctx context.Context, holder *client.Lock, step func(context.Context) error) error {
+	if o.isSuspendable {
+		return holder.RunSuspendable(ctx, step)
+	}
+	if err := step(ctx); err != nil {
 		return cmp.Or(context.Cause(holder.Context()), err)
+	}
+	return nil
+}
+
+// addSuspensionFlags is for a command that calls runUnderGuard.
+func (o *holderOptions) addSuspensionFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&o.isSuspendable, "suspend", false,
+		"stop COMMAND while the lock is in doubt, and continue it when the cluster confirms the lock")
+	command.Flags().DurationVar(&o.suspensionTimeout, "suspend-timeout", 0,
+		"with --suspend, kill COMMAND once it has been stopped for this long (default: no limit)")
+}
+
+func (o *holderOptions) checkSuspensionFlags() error {
+	if o.suspensionTimeout < 0 {
+		return fmt.Errorf("--suspend-timeout is %v, expected a positive duration such as 10m", o.suspensionTimeout)
+	}
+	if o.suspensionTimeout > 0 && !o.isSuspendable {
+		return errors.New("--suspend-timeout needs --suspend")
 	}
 	return nil
 }

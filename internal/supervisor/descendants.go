@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -116,15 +117,20 @@ func isGroupEmpty(groupID int) bool { return errors.Is(syscall.Kill(-groupID, 0)
 
 // sendSignals sends each of signalNumbers once to every descendant, and reports whether there was one.
 // A signal to a group is atomic with respect to fork.
+//
+// Parents are stopped before their children, and get other signals after them. A shell thus does not see its job
+// stopped, and the kernel does not continue a stopped group because the death of a parent has orphaned it.
 func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescendants bool) {
 	d.reapMutex.Lock()
 	defer d.reapMutex.Unlock()
 	d.scanProcesses()
 	signaledGroupIDs := map[int]bool{}
-	for processID, record := range d.processes {
-		if !record.isDescendant || record.groupID == syscall.Getpgrp() {
-			continue
-		}
+	processIDs := d.listByStartTime()
+	if signalNumbers[0] != syscall.SIGSTOP {
+		slices.Reverse(processIDs)
+	}
+	for _, processID := range processIDs {
+		record := d.processes[processID]
 		hasDescendants = true
 		if signaledGroupIDs[record.groupID] || !d.isInScannedGroup(processID) {
 			continue
@@ -139,6 +145,19 @@ func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescend
 		}
 	}
 	return hasDescendants
+}
+
+// listByStartTime returns the descendants of the latest scan that are outside the group of this process.
+func (d *descendantSet) listByStartTime() (processIDs []int) {
+	for processID, record := range d.processes {
+		if record.isDescendant && record.groupID != syscall.Getpgrp() {
+			processIDs = append(processIDs, processID)
+		}
+	}
+	slices.SortFunc(processIDs, func(left, right int) int {
+		return cmp.Or(cmp.Compare(d.processes[left].startTime, d.processes[right].startTime), cmp.Compare(left, right))
+	})
+	return processIDs
 }
 
 // isSignalDenied reports whether a descendant in the latest scan belongs to another user.

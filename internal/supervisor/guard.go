@@ -36,6 +36,22 @@ type guardSchedule struct {
 	// GracePeriod is the time from SIGTERM to SIGKILL for the processes that outlive the command.
 	GracePeriod  time.Duration
 	IsForeground bool
+	// IsSuspendable replaces both signals by SIGSTOP at TerminateTime, until a later schedule has a later one.
+	IsSuspendable bool
+	// StopCount grows whenever `lock` itself has stopped the command, which the guard must then continue.
+	StopCount uint32
+}
+
+func (s guardSchedule) isSuspended() bool {
+	return s.IsSuspendable && clock.ReadBootTime() >= s.TerminateTime
+}
+
+// getPollInterval returns the time until the next check of a process that must act at actionTime.
+func (s guardSchedule) getPollInterval(actionTime time.Duration) time.Duration {
+	if s.IsSuspendable && clock.ReadBootTime() >= s.KillTime {
+		return scheduleInterval
+	}
+	return min(max(actionTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)
 }
 
 // guardReport is what the guard sends `lock`. Each has one of the fields after CommandID set.
@@ -73,6 +89,10 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 		}
 	}
 	// Either process may have been paused since `lock` confirmed the lock.
+	schedules := readMessages[guardSchedule](scheduleReader)
+	for schedule.isSuspended() {
+		schedule = <-schedules
+	}
 	if clock.ReadBootTime() >= schedule.TerminateTime {
 		writeMessage(reportPipe, guardReport{IsOverdue: schedule.TerminateTime != 0})
 		writeMessage(reportPipe, guardReport{IsFinished: true})
@@ -89,7 +109,7 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
-	return g.enforceSchedules(schedule, readMessages[guardSchedule](scheduleReader)), nil
+	return g.enforceSchedules(schedule, schedules), nil
 }
 
 type guard struct {
@@ -99,13 +119,16 @@ type guard struct {
 	descendants *descendantSet
 	bindings    groupBindings
 	retainer    lockRetainer
+	suspension  suspension
+	// isTerminated means that the time for SIGTERM has passed.
+	isTerminated bool
 }
 
 // enforceSchedules returns the command's exit code when it has no descendant left.
 func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode int) {
 	exitCode = signalExitCodeBase + int(syscall.SIGKILL)
 	killLimiter := newKillLimiter()
-	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
+	graceEndTime, bindTime := time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
 	for statuses := g.descendants.reapChildren(g.commandID, true); ; {
 		select {
 		case next, isOpen := <-schedules:
@@ -123,24 +146,21 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 				// Usually no process remains, and the search for descendants is not needed.
 				continue
 			}
-			g.sendReport(guardReport{StopSignal: int32(status.StopSignal())})
-		case <-time.After(min(max(schedule.TerminateTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)):
+			if !g.suspension.isActive && !schedule.isSuspended() {
+				g.sendReport(guardReport{StopSignal: int32(status.StopSignal())})
+			}
+		case <-time.After(schedule.getPollInterval(schedule.TerminateTime)):
 		}
 		now, hasExited := clock.ReadBootTime(), graceEndTime != math.MaxInt64
 		if hasExited && !hasChildren() {
 			// statuses is about to be closed.
 			continue
 		}
-		if !isTerminated && (now >= schedule.TerminateTime || hasExited) {
-			if isTerminated = true; !hasExited && schedule.TerminateTime != 0 {
-				g.sendReport(guardReport{IsOverdue: true})
-			}
-			if now < schedule.KillTime {
-				// A stopped process handles no signal.
-				g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
-			}
+		isSuspendable := g.suspension.applySchedule(schedule, !g.isTerminated && !hasExited, g.descendants)
+		if !isSuspendable {
+			schedule.KillTime = g.terminateIfDue(schedule, now, hasExited)
 		}
-		isKillDue := now >= min(schedule.KillTime, graceEndTime)
+		isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime)
 		if isKillDue && isNamespaceInit() {
 			// The end of this process kills all others, also those that it may not signal.
 			return exitCode
@@ -151,8 +171,30 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 			g.bindings.bindDescendants(g.descendants)
 			bindTime = now + groupBindInterval
 		}
-		g.retainer.checkDescendants(g.descendants, schedule)
+		if !isSuspendable {
+			g.retainer.checkDescendants(g.descendants, schedule)
+		}
 	}
+}
+
+// terminateIfDue sends SIGTERM once, and returns the time for SIGKILL. A suspended command is killed without being continued.
+func (g *guard) terminateIfDue(schedule guardSchedule, now time.Duration, hasExited bool) (killTime time.Duration) {
+	killTime = schedule.KillTime
+	if g.suspension.isActive {
+		killTime = min(killTime, now)
+	}
+	if g.isTerminated || now < schedule.TerminateTime && !hasExited && !g.suspension.isActive {
+		return killTime
+	}
+	g.isTerminated = true
+	if !hasExited && (schedule.TerminateTime != 0 || g.suspension.isActive) {
+		g.sendReport(guardReport{IsOverdue: true})
+	}
+	if now < killTime {
+		// A stopped process handles no signal.
+		g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
+	}
+	return killTime
 }
 
 // reportEnd follows the end of the last descendant. A pipe could then only kill an unrelated process that has joined its group.

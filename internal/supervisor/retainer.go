@@ -61,7 +61,10 @@ func (r *lockRetainer) renewWhileHeld() {
 		return
 	}
 	defer store.Close()
-	startNotice := sync.OnceFunc(func() { go printRetentionNotice() })
+	startNotice := sync.OnceFunc(func() {
+		go printNotice(fmt.Sprintf("process %d renews the lease until the command's remaining processes have ended, "+
+			"or the lock is broken", os.Getpid()))
+	})
 	for failureDuration := time.Duration(0); failureDuration < r.TTL; {
 		// The read also selects a working endpoint and replaces an expired auth token. It waits for the end of an outage, which a lease can outlast.
 		response, err := store.Get(context.Background(), string(r.Key))
@@ -92,8 +95,8 @@ func (r *lockRetainer) renewLease(store *client.Client) (isRenewed bool) {
 	return err == nil && response.TTL > 0
 }
 
-// printRetentionNotice can block. The standard error may also be a closed pipe, or a terminal that stops background writers.
-func printRetentionNotice() {
+// printNotice can block. The standard error may also be a closed pipe, or a terminal that stops background writers.
+func printNotice(text string) {
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
-	fmt.Fprintf(os.Stderr, "quorate: process %d renews the lease until the command's remaining processes have ended, or the lock is broken\n", os.Getpid())
+	fmt.Fprintln(os.Stderr, "quorate:", text)
 }

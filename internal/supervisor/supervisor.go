@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quorate/client"
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/processtree"
@@ -44,9 +46,15 @@ type Supervisor struct {
 	schedulePipe, reportPipe *os.File
 
 	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
-	isLost        bool
-	lossTime      time.Duration
-	isInterrupted bool
+	isLost                bool
+	lossTime              time.Duration
+	isInterrupted         bool
+	wasLostWhileSuspended bool
+
+	// tenure ends when the command must end because of the lock. It outlasts the suspensions of a suspendable command.
+	tenure context.Context
+	// stopLimiter paces the SIGSTOP that this process sends in case the guard cannot.
+	stopLimiter rate.Sometimes
 }
 
 // Command describes the program that runs under a lock.
@@ -59,12 +67,18 @@ type Command struct {
 	// default, because a descendant can outlive both. Turn it on with HasPIDNamespace, or for a command whose
 	// descendants stay in its process group (journal/release-at-exit.md).
 	ReleasesAtExit bool
+	// IsSuspendable stops all its processes while the lock is in doubt, so that an outage does not end the command.
+	// It is off by default, because a stopped command keeps what it holds elsewhere, and its peers may time out.
+	// Turn it on for a long command that tolerates a pause (journal/suspension.md).
+	IsSuspendable bool
 }
 
 // Start starts command as the child of a guard process. config lets either process renew the lease of holder.
 func Start(holder *client.Lock, config client.Config, command Command) (*Supervisor, error) {
 	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: processtree.ListChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
+	s.schedule.IsSuspendable = command.IsSuspendable
+	s.stopLimiter.Interval = s.schedule.GracePeriod / 2
 	s.retainer.lockDescription = lockDescription{
 		Config: config, Key: []byte(holder.Key), Token: holder.Token, LeaseID: int64(holder.GetLease()), TTL: holder.GetTTL(),
 	}
@@ -123,14 +137,24 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	hasGuardEnded, isFinished := false, false
-	for interrupted, lost := ctx.Done(), s.holder.Context().Done(); !isFinished || !hasGuardEnded; {
-		s.sendSchedule()
-		pollInterval := min(max(s.schedule.KillTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)
+	s.tenure = s.holder.Context()
+	if s.schedule.IsSuspendable {
+		var stopFollowing func()
+		s.tenure, stopFollowing = followTenure(s.holder)
+		defer stopFollowing()
+	}
+	for interrupted, lost := ctx.Done(), s.tenure.Done(); !isFinished || !hasGuardEnded; {
+		s.updateSchedule()
+		writeMessage(s.schedulePipe, s.schedule)
 		select {
-		case <-time.After(pollInterval):
-			s.job.resumeCommand()
+		case <-time.After(s.schedule.getPollInterval(s.schedule.KillTime)):
+			if !s.schedule.isSuspended() && !s.wasLostWhileSuspended {
+				s.job.resumeCommand()
+			}
 		case <-interrupted:
-			interrupted, s.isInterrupted = nil, true
+			interrupted = nil
+			s.markInterrupted()
+			lost = s.tenure.Done()
 		case <-lost:
 			lost = nil
 			s.markLost()
@@ -157,7 +181,9 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 		if isOrphaned := hasGuardEnded && reports == nil; !isFinished && (isOrphaned || s.isLost && now >= s.schedule.KillTime) {
 			killLimiter.Do(func() { isFinished = !descendants.sendSignals(syscall.SIGKILL) && isOrphaned })
 		}
-		if !isFinished {
+		if s.schedule.IsSuspendable && !hasGuardEnded {
+			s.stopOverdueCommand(descendants)
+		} else if !isFinished {
 			s.retainer.checkDescendants(descendants, s.schedule)
 		}
 		if !isFinished && s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout && !s.retainer.isRenewing.Load() {
@@ -167,7 +193,7 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 	return exitCode, nil
 }
 
-func (s *Supervisor) sendSchedule() {
+func (s *Supervisor) updateSchedule() {
 	// The last tenth of the TTL covers NTP's largest slew, 1/12.
 	if !s.isLost {
 		s.schedule.KillTime = clock.ReadBootTime() + s.holder.GetRemainingTTL() - s.holder.GetTTL()/10
@@ -175,14 +201,13 @@ func (s *Supervisor) sendSchedule() {
 	if s.schedule.TerminateTime = s.schedule.KillTime - s.schedule.GracePeriod; s.isInterrupted {
 		s.schedule.TerminateTime = 0
 	}
-	writeMessage(s.schedulePipe, s.schedule)
 }
 
 func (s *Supervisor) handleReport(report guardReport) {
 	switch {
 	case report.IsOverdue:
 		s.markLost()
-	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted:
+	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted && !s.schedule.isSuspended():
 		if commandID, err := s.findCommandID(report); err == nil {
 			s.job.handleStop(commandID, syscall.Signal(report.StopSignal))
 		}
@@ -196,19 +221,35 @@ func (s *Supervisor) findCommandID(report guardReport) (int, error) {
 	return int(report.CommandID), nil
 }
 
+// markInterrupted also ends the choice of suspension, because a stopped command could not terminate.
+func (s *Supervisor) markInterrupted() {
+	s.isInterrupted = true
+	if s.schedule.isSuspended() {
+		s.markLost()
+	} else if !s.isLost {
+		s.schedule.IsSuspendable = false
+		s.tenure = s.holder.Context()
+	}
+}
+
 func (s *Supervisor) markLost() {
 	if !s.isLost {
 		s.isLost, s.lossTime = true, clock.ReadBootTime()
 		s.schedule.KillTime = min(s.schedule.KillTime, s.lossTime+s.schedule.GracePeriod)
+		s.wasLostWhileSuspended = s.schedule.isSuspended()
+		if s.wasLostWhileSuspended {
+			s.schedule.KillTime = min(s.schedule.KillTime, s.lossTime)
+		}
+		s.schedule.IsSuspendable = false
 	}
 }
 
 // GetLossCause returns why the command had to stop, or nil.
 func (s *Supervisor) GetLossCause() error {
 	// Err checks the deadline again, because this process may have been paused while the command ran.
-	if ctx := s.holder.Context(); ctx.Err() != nil || s.isLost {
+	if s.isLost || !s.schedule.IsSuspendable && s.tenure.Err() != nil {
 		// A renewal can arrive just after the guard has acted.
-		return cmp.Or(context.Cause(ctx), client.ErrLeaseUnconfirmed)
+		return cmp.Or(context.Cause(s.tenure), client.ErrLeaseUnconfirmed)
 	}
 	return nil
 }

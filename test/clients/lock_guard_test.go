@@ -25,7 +25,8 @@ func TestGuardStartsNoCommandAfterItsScheduleHasPassed(t *testing.T) {
 		endTime := clock.ReadBootTime() + remainingTime
 		testutil.RequireNoError(t, binary.Write(schedulePipe, binary.NativeEndian, struct {
 			TerminateTime, KillTime, GracePeriod time.Duration
-			IsForeground                         bool
+			IsForeground, IsSuspendable          bool
+			StopCount                            uint32
 		}{TerminateTime: endTime, KillTime: endTime}))
 		guard := cluster.BuildCommand(t.Context(), nil, "lock-guard", "3", "4", "echo", "started")
 		guard.ExtraFiles = []*os.File{scheduleEnd, reportEnd}

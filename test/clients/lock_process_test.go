@@ -58,8 +58,9 @@ func TestLockCommandReportsTerminationByGuard(t *testing.T) {
 	// This schedule stands for one that is about to be renewed: its time for SIGTERM has passed, but not that for SIGKILL.
 	testutil.RequireNoError(t, binary.Write(schedulePipe, binary.NativeEndian, struct {
 		TerminateTime, KillTime, GracePeriod time.Duration
-		IsForeground                         bool
-	}{1, math.MaxInt64, time.Minute, false}))
+		IsForeground, IsSuspendable          bool
+		StopCount                            uint32
+	}{1, math.MaxInt64, time.Minute, false, false, 0}))
 	expectExit(t, holder, 76, `\d+ started\nquorate: lock lost, command stopped: no lease renewal.*`)
 }
 
