@@ -82,7 +82,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
-| | [generator-checks](generator-checks.md) | Taking the checks of deliveries off the sending threads |
+| | [generator-checks](generator-checks.md) | The generator's stalls: its heap, and a checker thread that did not help |
 | | [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
 | | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
 | | [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |

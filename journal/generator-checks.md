@@ -1,4 +1,6 @@
-# The generator's own checks set its p99
+# The generator set its own p99
+
+The first attempt blamed the deliveries, and is below. [The real causes](#the-real-causes) were the heap and that attempt's checker thread, which is deleted.
 
 **Problem.** `fleet`'s global put delivers one event to every worker at once. A shard read and checked all of them on the thread that sends its requests.
 At scale 1 with `--client batch` on two shards, the read p99 was 20.5 ms and the send lag 17.7. Without that put they were 2.5 and 1.2.
@@ -57,3 +59,38 @@ Connections of their own for the watches would remove it, but the server would t
 | Rate 5 | 28, 221, 27 | 29, 38, 29 | 14, 200, 12 | 15, 23, 12 |
 
 These runs show no gain beyond their noise, and at rate 5 the generator still sets the p99. Reading the deliveries, which stayed on the sending threads, is the next thing to move.
+
+## The real causes
+
+That conclusion was wrong too, as the roofline shows. With 16 shards the global put costs each 3,750 × 0.8 µs = 3 ms, five times a second. That cannot make a p99 of 12 ms.
+So each phase of a shard's loop was timed, with its page faults and context switches ([the patch](experiments/generator-stalls.patch)). No long iteration had many deliveries.
+
+1. **Page faults.** On a few cores, each iteration above 4 ms had exactly one fault: the first touch of a huge page, 5 ms on a virtual machine. The heap grows throughout the load, because the collector is suspended.
+2. **Collections.** With `--client batch` it grows by 60 to 85 bytes per request: 16 MiB of dictionary for each of 160 streams, and 400 bytes per numbered write. It doubled within seconds, which ended the suspension.
+3. **The checker thread.** A shard passes through the Go scheduler every 7 ms. About 1,000 of these yields in 10 s took over 0.7 ms, against almost none without the checker.
+   The likely mechanism: the checker that the shard has just woken takes its thread, and the thread that should take over the shard waits behind another polling shard.
+
+Now the heap is made resident before the load, with room for the expected growth, and the shard checks its own deliveries again. Equal messages are still decoded once.
+
+`run-local --topology direct -- fleet --client batch --data-scale 0.1` on a quiet 32-core machine, 7 or 8 s, with the timers compiled in. The first two rows alternated; the others are single runs. Send lag p99 in ms:
+
+| | Rate 5 | Rate 10 |
+|---|---|---|
+| Before | 31 (1.4 cores of steal), 12.9, 9.9 | 721, 130, 108 |
+| The heap is resident up to the next collection | 11.2, 7.1, 9.6 | 76, 78, 84 |
+| And no collection (H) | 2.1 | |
+| H, other threads kept off the shards' cores (C) | 1.3 | 95 |
+| H, `runtime.goyield` instead of `Gosched` (Y) | 1.2 | |
+| H, C and Y | 0.72 | 83, 10.5 |
+| H, C, no checker | 0.48 | |
+| H, Y, no checker | | 6.9 |
+| H, C, Y, no checker | 0.32 | 11.3 |
+
+C and Y are not kept: they need a further mode of `eventloop` and a link to the runtime's internals, and the checker caused most of what they cure.
+
+**The floor.** At rate 10 a shard has 215,000 requests and 170,000 deliveries a second. Sending costs it about 1 µs, and a response or a delivery about as much, with the system calls.
+That is 60% of its core, so the rate is sustained, without a dropped request. What remains of the send lag comes from polls of 1.2 ms, in which a shard reads a backlog of 256 KiB.
+The replicas then use 13 of their 15 cores and answer in bursts. At rate 5 the read p99 is still 17 to 19 ms with a send lag of 0.3 to 0.5.
+
+**The connections are unchanged.** A proxy opens its feed on its first data connection, beside batch streams, so watches on connections of their own would not be its load.
+Sending in the middle of a poll was not built: it would move the delay from `send_lag` to the responses.

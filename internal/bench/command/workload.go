@@ -33,7 +33,8 @@ const (
 	// An epoll loop keeps its processor while it waits. The spare ones run everything else without displacing it.
 	spareProcessorCount = 2
 	// hugePageBytes of the heap use huge pages: the state of 60,000 workers is far beyond the reach of the TLB.
-	hugePageBytes = 1 << 30
+	// They include the growth during a load, of which only this part can be made resident in advance.
+	hugePageBytes = 12 << 30
 )
 
 // runFlags are the flags that all workloads share.
@@ -168,7 +169,7 @@ func newWorkloadCommand(name, description string, workload driver.Workload, defa
 				}
 				defer pprof.StopCPUProfile()
 			}
-			memory.RequestHugePages(hugePageBytes)
+			options.HeapReservation = memory.RequestHugePages(hugePageBytes)
 			result, err := flags.runInTopology(command, options, workload)
 			if err != nil {
 				return err

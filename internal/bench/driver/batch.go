@@ -18,6 +18,10 @@ import (
 // batchConnectionsPerEndpoint lets the shards of one machine reach every poller of a replica.
 const batchConnectionsPerEndpoint = 2
 
+// BatchBytesPerRequest bounds what BatchClient allocates for a request of the fleet: the state of a numbered write,
+// and the growth of the dictionaries.
+const BatchBytesPerRequest = 128
+
 // batchKinds is 0 for the methods that the batch protocol does not carry.
 var batchKinds = [methodCount]batchrpc.Kind{
 	Range: batchrpc.KindRange, ReadTxn: batchrpc.KindReadTxn, LeaseKeepAlive: batchrpc.KindRenew,

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/bench/report"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
 )
 
 // Options are the settings that all workloads share.
@@ -55,6 +56,8 @@ type Options struct {
 	// These are local processes whose CPU time and memory are measured.
 	ServerPIDs, ProxyPIDs, HostProxyPIDs []int
 	Observers                            []Observer
+	// HeapReservation is made resident before the load, as far as the heap can grow during it.
+	HeapReservation memory.Reservation
 	// Progress receives setup messages and one line per second.
 	Progress io.Writer
 }

@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"time"
-
-	"quorate/internal/platform/memory"
 
 	"quorate/internal/bench/procfs"
 	"quorate/internal/bench/report"
@@ -32,6 +29,8 @@ type Run struct {
 	Result report.Result
 	// Control serves setup and final checks.
 	Control *Control
+	// AllocatedBytesPerSecond is the workload's upper estimate for its load in this process. It may be 0.
+	AllocatedBytesPerSecond float64
 
 	_ [cacheLineBytes]byte
 	// ObservedRevision is the highest revision in any answer or event so far.
@@ -42,11 +41,7 @@ type Run struct {
 	// ctx ends when the workload has returned; goroutines then exit.
 	ctx        context.Context
 	goroutines sync.WaitGroup
-	// checkers run until pacersStopped is closed, because a shard can wait for its Checker.
-	checkers      sync.WaitGroup
-	checkerShards []*Shard
-	pacersStopped chan struct{}
-	endpoints     *endpointSet
+	endpoints  *endpointSet
 	// hostDialers is parallel to Options.Hosts. dialer serves everything else.
 	hostDialers []*dialer
 	dialer      *dialer
@@ -70,9 +65,6 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 	// The pacers own the pollers, which must outlive every connection.
 	var pacers sync.WaitGroup
 	pacerLifetime, stopPacers := context.WithCancel(context.WithoutCancel(ctx))
-	run.pacersStopped = make(chan struct{})
-	defer run.checkers.Wait()
-	defer close(run.pacersStopped)
 	defer pacers.Wait()
 	defer stopPacers()
 	defer run.goroutines.Wait()
@@ -174,8 +166,7 @@ func (r *Run) WaitForSetup(ctx context.Context, subject string, getCount func(*S
 // It calls startLoad for each shard at the start. Latencies and errors during the
 // drain are part of the result, but only the measurement counts toward rates.
 func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
-	// A collection stalls the shards, which would count as latency.
-	memory.SuspendCollector()
+	r.prepareHeap()
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
@@ -250,7 +241,7 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 // collectMeasurements replaces the content of recorder with what the shards recorded since the last call.
 func (r *Run) collectMeasurements(recorder *report.Recorder) (outstandingCount int) {
 	recorder.Reset()
-	for _, shard := range slices.Concat(r.Shards, r.checkerShards) {
+	for _, shard := range r.Shards {
 		shard.RunFunction(func() {
 			shard.recorder, r.spare = r.spare, shard.recorder
 			outstandingCount += shard.outstandingCount

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"quorate/internal/bench/codec"
-	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
 )
 
-// A watch event is checked in two parts. What depends only on its bytes is checked by the shard, once for all the
-// watchers that receive the same message in a row. The shard also publishes its revision, so that the next read is
-// checked against it. What depends on the watcher's earlier events is checked by the shard's driver.Checker.
+// A watch event is checked in two parts. What depends only on its bytes is checked once for all the watchers of
+// a shard that receive the same message in a row. What depends on a watcher's earlier events is checked for each.
+// Both run on the shard: a thread for the second part stalled the shards more (journal/generator-checks.md).
 
 type deliveryKind uint8
 
@@ -20,25 +19,21 @@ const (
 	// corruptPutDelivery has no scheduledTime.
 	corruptPutDelivery
 	deleteDelivery
-	// creationDelivery is not an event: all watches of the stream are created.
-	creationDelivery
 )
 
-// delivery is one event of one watcher.
+// delivery is one event whose content has been checked.
 type delivery struct {
-	progress                   *watchProgress
-	arrivalTime, scheduledTime time.Duration
-	revision                   int64
-	keyIndex                   int32
-	version                    uint32
-	watchIndex                 uint8
-	kind                       deliveryKind
+	scheduledTime time.Duration
+	revision      int64
+	keyIndex      int32
+	version       uint32
+	watchIndex    uint8
+	kind          deliveryKind
 }
 
 // checkedMessage is the last message with events for one watch ID.
 type checkedMessage struct {
-	encoded []byte
-	// deliveries lack their progress and their arrivalTime.
+	encoded    []byte
 	deliveries []delivery
 }
 
@@ -92,18 +87,17 @@ func (s *fleetShard) checkMessage(message []byte, response *codec.WatchResponse)
 	return checked
 }
 
-// queueDeliveries passes the events of checked to the checker, as delivered now to the watcher of progress.
-func (s *fleetShard) queueDeliveries(checked *checkedMessage, progress *watchProgress) {
+// checkDeliveries checks and times the events of checked, as delivered now to the watcher of progress.
+func (s *fleetShard) checkDeliveries(checked *checkedMessage, progress *watchProgress) {
 	s.AddCount(report.WatchBytes, int64(len(checked.encoded)))
 	s.AddCount(report.Deliveries, int64(len(checked.deliveries)))
-	for _, delivered := range checked.deliveries {
-		delivered.progress = progress
-		delivered.arrivalTime = s.Now
-		s.checker.AddItem(delivered)
+	for index := range checked.deliveries {
+		s.checkEvent(progress, &checked.deliveries[index])
 	}
+	s.recordResumption(progress)
 }
 
-// watchProgress is what a watcher has received. It belongs to the checker, except after CheckAllItems.
+// watchProgress is what a watcher has received.
 type watchProgress struct {
 	// breakTime is when the stream broke, until it has caught up with resumeTargets; otherwise 0.
 	breakTime time.Duration
@@ -116,25 +110,17 @@ type watchProgress struct {
 
 type watchCursor struct {
 	// revision is that of the last event, or of the initial read.
-	revision int64
-	// firstIndex never changes, so the shard may always read it.
+	revision   int64
 	firstIndex int
 	// versions holds the last version of each configuration key. The next event
 	// of a key must have the next version, which exposes any gap or duplicate.
 	versions [keysPerPrefix]uint32
 }
 
-// checkDelivery runs on the checker.
-func (f *fleet) checkDelivery(checker *driver.Shard, delivered *delivery) {
-	checker.Now = delivered.arrivalTime
-	progress := delivered.progress
-	if delivered.kind == creationDelivery {
-		progress.isCreated = true
-	} else {
-		f.checkEvent(checker, delivered)
-	}
+// recordResumption times a broken stream once it has caught up.
+func (s *fleetShard) recordResumption(progress *watchProgress) {
 	if progress.breakTime != 0 && progress.hasResumed() {
-		checker.RecordLatency(report.WatchResume, progress.breakTime, 1)
+		s.RecordLatency(report.WatchResume, progress.breakTime, 1)
 		progress.breakTime = 0
 	}
 }
@@ -148,34 +134,34 @@ func (p *watchProgress) hasResumed() bool {
 	return p.isCreated
 }
 
-func (f *fleet) checkEvent(checker *driver.Shard, delivered *delivery) {
+func (s *fleetShard) checkEvent(progress *watchProgress, delivered *delivery) {
 	index := int(delivered.keyIndex)
-	cursor := &delivered.progress.cursors[delivered.watchIndex]
-	keys, count := f.getWatchedKeys(int(delivered.watchIndex))
+	cursor := &progress.cursors[delivered.watchIndex]
+	keys, count := s.fleet.getWatchedKeys(int(delivered.watchIndex))
 	if index < cursor.firstIndex || index >= cursor.firstIndex+count {
-		checker.ReportViolation(report.WrongValue, "watch from %q delivered key %q",
+		s.ReportViolation(report.WrongValue, "watch from %q delivered key %q",
 			keys.AppendKey(nil, cursor.firstIndex), keys.AppendKey(nil, index))
 		return
 	}
 	// No request changes two keys of one watch, so revisions increase strictly.
 	if delivered.revision <= cursor.revision {
-		checker.ReportViolation(report.WatchOrder, "watch delivered %q at revision %d after revision %d",
+		s.ReportViolation(report.WatchOrder, "watch delivered %q at revision %d after revision %d",
 			keys.AppendKey(nil, index), delivered.revision, cursor.revision)
 		return
 	}
 	if delivered.kind == putDelivery {
 		latencyKind := report.Watch
-		if delivered.watchIndex == globalClass && f.Scale > 1 {
+		if delivered.watchIndex == globalClass && s.fleet.Scale > 1 {
 			latencyKind = report.GlobalWatch
 		}
-		checker.RecordLatency(latencyKind, delivered.scheduledTime, 1)
+		s.RecordLatency(latencyKind, delivered.scheduledTime, 1)
 	}
 	if delivered.watchIndex == lockWatch {
-		f.checkLockEvent(checker, delivered)
+		s.checkLockEvent(progress, delivered)
 	} else {
 		version := &cursor.versions[index-cursor.firstIndex]
 		if delivered.version != *version+1 {
-			checker.ReportViolation(report.WatchGap, "watch delivered %q with version %d after version %d",
+			s.ReportViolation(report.WatchGap, "watch delivered %q with version %d after version %d",
 				keys.AppendKey(nil, index), delivered.version, *version)
 		}
 		*version = delivered.version
@@ -183,11 +169,10 @@ func (f *fleet) checkEvent(checker *driver.Shard, delivered *delivery) {
 	cursor.revision = delivered.revision
 }
 
-func (f *fleet) checkLockEvent(checker *driver.Shard, delivered *delivery) {
-	progress := delivered.progress
+func (s *fleetShard) checkLockEvent(progress *watchProgress, delivered *delivery) {
 	isDelete := delivered.kind == deleteDelivery
 	if isDelete != (progress.lockToken != 0) {
-		checker.ReportViolation(report.WatchGap, "watch of lock %d with token %d delivered revision %d (delete: %t)",
+		s.ReportViolation(report.WatchGap, "watch of lock %d with token %d delivered revision %d (delete: %t)",
 			delivered.keyIndex, progress.lockToken, delivered.revision, isDelete)
 	}
 	progress.lockToken = delivered.revision
@@ -197,7 +182,7 @@ func (f *fleet) checkLockEvent(checker *driver.Shard, delivered *delivery) {
 	change := lockChange{
 		revision: delivered.revision, previousRevision: progress.cursors[lockWatch].revision, isDelete: isDelete,
 	}
-	if releaseTime := f.recordLockChange(int(delivered.keyIndex), change); releaseTime != 0 {
-		checker.RecordLatency(report.Watch, releaseTime, 1)
+	if releaseTime := s.fleet.recordLockChange(int(delivered.keyIndex), change); releaseTime != 0 {
+		s.RecordLatency(report.Watch, releaseTime, 1)
 	}
 }

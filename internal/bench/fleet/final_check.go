@@ -39,12 +39,10 @@ func (f *fleet) checkFinalState(ctx context.Context) error {
 		}
 	})
 	f.run.WaitUntilZero(ctx, f.run.Options.DrainTimeout, func(shard *driver.Shard) int {
-		f.shards[shard.Index].checker.CheckAllItems()
 		incomplete[shard.Index] = slices.DeleteFunc(incomplete[shard.Index], func(w *watcher) bool { return w.findIncompleteWatch(&state) < 0 })
 		return len(incomplete[shard.Index])
 	})
 	f.visitShards(func(shard *fleetShard) {
-		shard.checker.CheckAllItems()
 		for _, w := range incomplete[shard.Index] {
 			if watchIndex := w.findIncompleteWatch(&state); watchIndex >= 0 {
 				shard.ReportViolation(report.WatchIncomplete, "watch of %q at revision %d lacks changes up to revision %d",

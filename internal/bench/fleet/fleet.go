@@ -62,6 +62,9 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	run.Result.HasObjective = true
 	run.Result.AllowanceMilliseconds = c.LatencyAllowance.Seconds() * 1000
 	f := newFleet(*c, run)
+	if run.Options.Client == driver.BatchClient {
+		run.AllocatedBytesPerSecond = driver.BatchBytesPerRequest * f.totalRate / float64(run.Options.ProcessCount)
+	}
 	if err := f.setUp(ctx); err != nil {
 		return err
 	}
@@ -167,7 +170,6 @@ func (f *fleet) revokeLeases(ctx context.Context) {
 		for index := range shard.workers {
 			shard.workers[index].watcher.stopWatches()
 		}
-		shard.checker.CheckAllItems()
 		leaseIDs = shard.registry.endLeases(leaseIDs)
 	})
 	f.run.RevokeLeases(ctx, leaseIDs)

@@ -111,14 +111,12 @@ func reconnectHalf(ctx context.Context, f *fleet) error {
 		for index, worker := range s.workers {
 			if s.getHost(index)%2 == 0 {
 				worker.link.Reconnect()
-				s.checker.CheckAllItems()
 				worker.watcher.progress.breakTime = s.Now
 				resuming[s.Index] = append(resuming[s.Index], worker.watcher)
 			}
 		}
 	})
 	return f.waitForScenario(ctx, "watch streams", func(s *fleetShard) int {
-		f.shards[s.Index].checker.CheckAllItems()
 		watchers := resuming[s.Index]
 		for len(watchers) > 0 && (watchers[0].progress.breakTime == 0 || watchers[0].isStopped) {
 			watchers = watchers[1:]

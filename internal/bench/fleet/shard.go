@@ -19,7 +19,6 @@ type fleetShard struct {
 	extraLeases  []*lease
 	releaseCount int
 
-	checker *driver.Checker[delivery]
 	// checkedMessages is indexed by watch ID.
 	checkedMessages [watchCount]checkedMessage
 
@@ -43,7 +42,6 @@ func newFleetShard(f *fleet, shard *driver.Shard) *fleetShard {
 			s.workers[index].link = s.workers[index-1].link
 		}
 	}
-	s.checker = driver.NewChecker(shard, f.checkDelivery)
 	s.registry = newRegistry(s)
 	return s
 }

@@ -19,7 +19,7 @@ const (
 // from the next revision, resumes after a broken stream and starts over after a cut-off.
 type watcher struct {
 	shard    *fleetShard
-	progress *watchProgress
+	progress watchProgress
 	link     *driver.Link
 	// stream is nil while the state is being read.
 	stream       *driver.Stream
@@ -31,7 +31,7 @@ type watcher struct {
 
 func (s *fleetShard) startWatcher(workerIndex int, finishSetup func()) {
 	host := s.getHost(workerIndex)
-	w := &watcher{shard: s, progress: new(watchProgress), link: s.workers[workerIndex].link, finishSetup: finishSetup}
+	w := &watcher{shard: s, link: s.workers[workerIndex].link, finishSetup: finishSetup}
 	w.progress.cursors[poolClass].firstIndex = host / hostsPerPool * keysPerPrefix
 	w.progress.cursors[hostClass].firstIndex = host * keysPerPrefix
 	w.progress.cursors[lockWatch].firstIndex = s.Random.IntN(len(s.fleet.locks))
@@ -97,9 +97,6 @@ func (w *watcher) readState() {
 
 func (w *watcher) HandleOpen(stream *driver.Stream) {
 	s := w.shard
-	if stream.BreakTime != 0 {
-		s.checker.CheckAllItems()
-	}
 	w.createdCount = 0
 	w.progress.isCreated = false
 	if w.progress.breakTime == 0 {
@@ -121,7 +118,7 @@ func (w *watcher) getKnownRevision(watchIndex int) int64 {
 func (w *watcher) HandleMessage(message []byte) {
 	s := w.shard
 	if checked := s.findCheckedMessage(message); checked != nil {
-		s.queueDeliveries(checked, w.progress)
+		s.checkDeliveries(checked, &w.progress)
 		return
 	}
 	var response codec.WatchResponse
@@ -133,23 +130,21 @@ func (w *watcher) HandleMessage(message []byte) {
 		s.CountCancellation(&response)
 		w.stream.Close()
 		w.stream = nil
-		s.ScheduleRetry(driver.TimerFunc(func(time.Duration) {
-			s.checker.CheckAllItems()
-			w.readState()
-		}))
+		s.ScheduleRetry(driver.TimerFunc(func(time.Duration) { w.readState() }))
 	case response.IsCreated:
 		w.createdCount++
 		if w.createdCount != watchCount {
 			return
 		}
-		s.checker.AddItem(delivery{progress: w.progress, arrivalTime: s.Now, kind: creationDelivery})
+		w.progress.isCreated = true
+		s.recordResumption(&w.progress)
 		if w.finishSetup != nil {
 			w.finishSetup()
 			w.finishSetup = nil
 		}
 	case len(response.Events) > 0:
 		if checked := s.checkMessage(message, &response); checked != nil {
-			s.queueDeliveries(checked, w.progress)
+			s.checkDeliveries(checked, &w.progress)
 		}
 	}
 }

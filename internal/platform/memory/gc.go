@@ -73,21 +73,23 @@ func ScheduleRelease() { time.AfterFunc(time.Second, debug.FreeOSMemory) }
 // isSuspended keeps a second suspension from saving the settings of the first.
 var isSuspended atomic.Bool
 
-// SuspendCollector collects, and then lets the process grow by its current size, or by minGrowthBytes, before the
-// next cycle. The runtime would otherwise collect every two minutes, however little is allocated.
-func SuspendCollector() {
+// SuspendCollector collects, and then lets the process grow by the largest of its current size, minGrowthBytes and
+// growthBytes before the next cycle. The runtime would otherwise collect every two minutes, whatever is allocated.
+// It returns the size of the process at which that cycle starts, or 0 if the collector is already suspended.
+func SuspendCollector(growthBytes int64) (limitBytes int64) {
 	if isSuspended.Swap(true) {
-		return
+		return 0
 	}
 	runtime.GC()
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(samples)
 	usedBytes := int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
-	limitBytes := min(debug.SetMemoryLimit(-1), usedBytes+max(usedBytes, minGrowthBytes))
+	limitBytes = min(debug.SetMemoryLimit(-1), usedBytes+max(usedBytes, minGrowthBytes, growthBytes))
 	previousLimit, previousPercent := debug.SetMemoryLimit(limitBytes), debug.SetGCPercent(-1)
 	runtime.AddCleanup(new(*byte), func(percent int) {
 		debug.SetGCPercent(percent)
 		debug.SetMemoryLimit(previousLimit)
 		isSuspended.Store(false)
 	}, previousPercent)
+	return limitBytes
 }

@@ -28,6 +28,19 @@ func TestComputePrefaultEnd(t *testing.T) {
 	}
 }
 
+func TestSuspendedCollectorAllowsTheRequestedGrowth(t *testing.T) {
+	const growthBytes = 4 * minGrowthBytes
+	previousLimit := debug.SetMemoryLimit(-1)
+	limitBytes := SuspendCollector(growthBytes)
+	if actual := debug.SetMemoryLimit(-1); limitBytes < growthBytes || actual != limitBytes {
+		t.Errorf("the limit is %d and the result %d, expected both to be at least %d", actual, limitBytes, growthBytes)
+	}
+	testutil.WaitUntil(t, "a cycle restores the settings", func() bool {
+		runtime.GC()
+		return debug.SetMemoryLimit(-1) == previousLimit && !isSuspended.Load()
+	})
+}
+
 func TestSuspendedCollectorResumesAfterItsNextCycle(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(77))
 	getPercent := func() uint64 {
@@ -36,7 +49,7 @@ func TestSuspendedCollectorResumesAfterItsNextCycle(t *testing.T) {
 		return samples[0].Value.Uint64()
 	}
 	previousLimit := debug.SetMemoryLimit(-1)
-	if SuspendCollector(); getPercent() == 77 {
+	if SuspendCollector(0); getPercent() == 77 {
 		t.Fatal("the percentage is still 77, expected the collector to be off")
 	}
 	testutil.WaitUntil(t, "allocation restores the settings", func() bool {

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,16 +73,19 @@ func computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes int) int {
 // StartPrefault makes the first byteCount reserved bytes resident in the background, on all cores. It precedes a load
 // that is known to need them, whose sequential phases would otherwise take their page faults on one core.
 // It proceeds downward, because a page that two threads touch at once is cleared twice.
-func (r Reservation) StartPrefault(byteCount int64) {
+// The caller may wait for the returned group.
+func (r Reservation) StartPrefault(byteCount int64) *sync.WaitGroup {
+	var workers sync.WaitGroup
 	var remainingCount atomic.Int64
 	remainingCount.Store(min(byteCount, int64(len(r))*pieceBytes) / hugePageBytes)
 	for range cores.GetCount() {
-		go func() {
+		workers.Go(func() {
 			for page := remainingCount.Add(-1); page >= 0 && r.populatePage(int(page)*hugePageBytes); {
 				page = remainingCount.Add(-1)
 			}
-		}()
+		})
 	}
+	return &workers
 }
 
 // populatePage makes the huge page at offset resident, and changes no content. It fails past the reservation, and on Linux before 5.14.
