@@ -53,10 +53,16 @@ func newMemberCommand() *cobra.Command {
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
 			return admin.promoteWhenReady(ctx, member)
 		}))
+	var isForced bool
 	addSubcommand("remove MEMBER", "Remove a member, unless that would lose the quorum",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
+			if !isForced {
+				if err := checkRemainingMembers(ctx, admin, member); err != nil {
+					return err
+				}
+			}
 			return admin.removeMember(ctx, member)
-		}))
+		})).Flags().BoolVar(&isForced, "force", false, "allow a removal that leaves one replica, which cannot grow again")
 	addSubcommand("move-leader MEMBER", "Hand leadership to a voter",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
 			return admin.moveLeader(ctx, member.ID)
@@ -78,6 +84,15 @@ func bindMember(action func(context.Context, *memberAdmin, *pb.Member, []string)
 		}
 		return action(ctx, admin, member, arguments[1:])
 	}
+}
+
+func checkRemainingMembers(ctx context.Context, admin *memberAdmin, removed *pb.Member) error {
+	members, err := admin.listMembers(ctx)
+	if err == nil && len(members) == 2 {
+		return fmt.Errorf("removing %s would leave one replica, which can grow again only by a backup and a restore: "+
+			"add a member first, run `quorate member replace`, or pass --force", describeMember(removed))
+	}
+	return err
 }
 
 func updateMember(ctx context.Context, admin *memberAdmin, member *pb.Member, arguments []string) error {

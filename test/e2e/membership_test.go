@@ -215,6 +215,17 @@ func TestMembershipRefusals(t *testing.T) {
 	requireFailure(t, "cannot grow in place", single.RunQuorate, "member", "add", "n2", single.AddReplica("n2").PeerAddress)
 }
 
+func TestRemovalThatLeavesOneReplicaNeedsForce(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 2})
+	leader := c.WaitForLeader()
+	arguments := append(c.BuildClientFlags(leader.ClientAddress), c.ListReplicasExcept(leader)[0].Name)
+	requireFailure(t, "pass --force", cluster.RunQuorate, append([]string{"member", "remove"}, arguments...)...)
+	requireOutput(t, "2 of 2 voters", c.RunQuorate, "status")
+	requireOutput(t, leader.Name, cluster.RunQuorate, append([]string{"member", "remove", "--force"}, arguments...)...)
+	requireNoRestartExit(t, c.ListReplicasExcept(leader)[0])
+}
+
 func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
 	t.Parallel()
 	// Its last heartbeat response keeps the frozen voter healthy during half of this timeout.
