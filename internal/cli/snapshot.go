@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/service/backup"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
@@ -42,6 +43,8 @@ func newSnapshotSaveCommand() *cobra.Command {
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
+			// The default pacing would collect after every few messages.
+			go memory.TuneCollector(command.Context())
 			maintenance := failoverMaintenance{pb.NewMaintenanceClient(client.ActiveConnection()), options.timeout, len(client.Endpoints())}
 			reportProgress := newProgressPrinter(command, "saving", formatBytes)
 			if arguments[0] == "-" {

@@ -4,12 +4,9 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"os"
 	"path/filepath"
@@ -31,7 +28,7 @@ type ProgressFunc func(done, total int64)
 // path only when it is complete and durable, and has passed its checksum.
 func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (size int64, err error) {
 	err = writeAtomically(path, func(file *os.File) (err error) {
-		size, err = DownloadBackup(ctx, client, file, reportProgress)
+		size, err = DownloadBackup(ctx, client, &writebackFile{file: file}, reportProgress)
 		return err
 	})
 	return size, err
@@ -59,54 +56,6 @@ func writeAtomically(path string, writeContent func(*os.File) error) error {
 		return err
 	}
 	return vfs.OS.SyncDirectory(filepath.Dir(path))
-}
-
-// DownloadBackup writes a backup to output. It also verifies the SHA-256 trailer, which etcd's snapshots have too.
-func DownloadBackup(ctx context.Context, client pb.MaintenanceClient, output io.Writer, reportProgress ProgressFunc) (size int64, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := client.Snapshot(ctx, &pb.SnapshotRequest{})
-	if err != nil {
-		return 0, err
-	}
-	for verifier := newTrailerVerifier(); ; {
-		response, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return size, verifier.verifyTrailer()
-		}
-		if err != nil {
-			return 0, err
-		}
-		if _, err := output.Write(response.Blob); err != nil {
-			return 0, err
-		}
-		verifier.addBytes(response.Blob)
-		size += int64(len(response.Blob))
-		reportProgress(size, size+int64(response.RemainingBytes))
-	}
-}
-
-// trailerVerifier checks the SHA-256 that ends a backup, without holding the backup in memory.
-type trailerVerifier struct {
-	digest hash.Hash
-	// trailer holds the last bytes written, which digest has not seen.
-	trailer []byte
-}
-
-func newTrailerVerifier() *trailerVerifier { return &trailerVerifier{digest: sha256.New()} }
-
-func (v *trailerVerifier) addBytes(data []byte) {
-	v.trailer = append(v.trailer, data...)
-	hashedCount := max(len(v.trailer)-sha256.Size, 0)
-	v.digest.Write(v.trailer[:hashedCount])
-	v.trailer = append(v.trailer[:0], v.trailer[hashedCount:]...)
-}
-
-func (v *trailerVerifier) verifyTrailer() error {
-	if sum := v.digest.Sum(nil); !bytes.Equal(v.trailer, sum) {
-		return fmt.Errorf("%w: SHA-256 is %x, expected %x", snapshot.ErrDamaged, sum, v.trailer)
-	}
-	return nil
 }
 
 type progressReader struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/kv"
+	"quorate/internal/platform/cacheline"
 )
 
 // redactor finds the records of a capture that no request can read: the dead ones, those of compacted
@@ -104,9 +105,20 @@ func scanRecords(chunk, deadRecords []byte) iter.Seq[*scannedRecord] {
 		var record scannedRecord
 		for owner := (slab{deadRecords: deadRecords}); len(chunk) > 0; record.index++ {
 			record.sequence, record.isDead = decodeSequence(chunk), owner.isDead(record.index)
-			if chunk = chunk[decodeRecord(chunk, &record.KeyValue):]; !yield(&record) {
+			size := decodeRecord(chunk, &record.KeyValue)
+			prefetchLaterRecords(chunk, size)
+			if chunk = chunk[size:]; !yield(&record) {
 				return
 			}
 		}
+	}
+}
+
+// prefetchLaterRecords keeps a scan, which is at the record of recordBytes that starts data, from waiting for each
+// header. The hardware does not predict their addresses.
+func prefetchLaterRecords(data []byte, recordBytes int) {
+	const distanceBytes = 4 << 10
+	if len(data) > distanceBytes && recordBytes < distanceBytes {
+		cacheline.PrefetchBytes(data[distanceBytes:], recordBytes)
 	}
 }
