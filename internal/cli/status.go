@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/raft"
 	adminservice "quorate/internal/service/admin"
 	"quorate/internal/service/health"
 )
@@ -37,6 +39,12 @@ type memberStatus struct {
 	QuotaBytes   int64  `json:"quota_bytes"`
 	// Problems is empty for a healthy member.
 	Problems []string `json:"problems,omitempty"`
+	// Tasks has the progress of a start, a rebuild or a backup.
+	Tasks []string `json:"tasks,omitempty"`
+}
+
+func (s *memberStatus) isStarting() bool {
+	return !s.IsReachable && slices.Contains(s.Tasks, adminservice.TaskStarting)
 }
 
 func newStatusCommand() *cobra.Command {
@@ -78,6 +86,16 @@ func requestStatus(ctx context.Context, options *connectionOptions, client *clie
 	return response, rpctypes.Error(err)
 }
 
+// requestTasks returns nil if the member is down, or a release of it or of the endpoint reports no tasks.
+func requestTasks(ctx context.Context, client *clientv3.Client, member *pb.Member) []string {
+	const timeout = time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request := adminservice.TasksRequest{MemberID: raft.MemberID(member.ID)}
+	tasks, _ := adminservice.ListTasksMethod.SendRequest(ctx, client.ActiveConnection(), request)
+	return tasks
+}
+
 // collectStatuses needs no quorum: it takes the member list from any endpoint and asks each member.
 func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, error) {
 	members, err := admin.listMembers(ctx, clientv3.WithSerializable())
@@ -102,11 +120,16 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.Term, row.AppliedIndex, row.Revision = response.RaftTerm, response.RaftAppliedIndex, response.Header.Revision
 				row.ClusterID = formatID(response.Header.ClusterId)
 				row.DataBytes, row.QuotaBytes = response.DbSizeInUse, response.DbSizeQuota
+				row.Tasks = requestTasks(ctx, client, member)
 				row.VersionInfo, err = requestVersion(ctx, admin.options, client, adminservice.DescribeVersionMethod)
 				return err
 			})
 			if err != nil {
 				row.Problems = []string{"unreachable: " + status.Convert(err).Message()}
+				row.Tasks = requestTasks(ctx, admin.client, member)
+			}
+			if row.isStarting() {
+				row.Problems = []string{"not serving yet"}
 			}
 		})
 	}
@@ -135,12 +158,13 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 		if row.IsSlow {
 			row.Problems = append(slices.Clip(row.Problems), "slow")
 		}
+		state := append([]string{cmp.Or(strings.Join(row.Problems, "; "), "ok")}, row.Tasks...)
 		figures := "-\t-\t-\t-"
 		if row.IsReachable {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%s of %s", row.Term, row.Revision, highestIndex-row.AppliedIndex, formatBytes(row.DataBytes), formatBytes(row.QuotaBytes))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
-			figures, cmp.Or(row.Release, "-"), formatZoneCell(row.Zone), cmp.Or(strings.Join(row.Problems, "; "), "ok"))
+			figures, cmp.Or(row.Release, "-"), formatZoneCell(row.Zone), strings.Join(state, "; "))
 	}
 	if index := slices.IndexFunc(statuses, func(row memberStatus) bool { return row.IsReachable }); index >= 0 {
 		fmt.Fprintf(table, "cluster ID %s; ", statuses[index].ClusterID)
@@ -154,6 +178,7 @@ func evaluateStatuses(statuses []memberStatus) health.Verdict {
 	members := make([]health.Member, len(statuses))
 	for index, row := range statuses {
 		members[index] = health.Member{Name: cmp.Or(row.Name, row.ID), IsLearner: row.Role != roleVoter, IsReachable: row.IsReachable}
+		members[index].IsStarting = row.isStarting()
 		if row.IsReachable {
 			problems := slices.DeleteFunc(slices.Clone(row.Problems), func(problem string) bool { return strings.HasSuffix(problem, pb.AlarmType_NOSPACE.String()) })
 			members[index].Report = health.Report{

@@ -8,6 +8,7 @@ import (
 // replayFromDisk applies the committed entries of a log that is too long for memory, one extent at a time, and loads the others.
 // state is then the same as with a snapshot at the last applied entry. Followers get the earlier entries from the WAL.
 func (r *Replica) replayFromDisk(log *wal.Log, state *raft.RecoveredState) error {
+	defer r.config.Snapshots.Progress.StartTask("replaying the log", 0).Finish()
 	for r.lifetime.Err() == nil && state.Base.Index < state.HardState.Commit {
 		entries, err := log.ReadRecovered(state.Entries[:state.HardState.Commit-state.Base.Index])
 		if err != nil {

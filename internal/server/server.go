@@ -25,6 +25,7 @@ import (
 	"quorate/internal/platform/version"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
+	"quorate/internal/service/admin"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/storage/datadir"
@@ -103,6 +104,7 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}
+	s.peerOptions.Progress = s.progress
 	if err := s.loadTLS(); err != nil {
 		return err
 	}
@@ -174,6 +176,7 @@ func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {
 }
 
 func (s *server) openReplica(identity raft.Identity) error {
+	defer s.progress.StartTask(admin.TaskStarting, 0).Finish()
 	witness, err := wal.OpenWitness(s.config.WitnessDirectory, s.config.DataDirectory)
 	if err != nil {
 		return err

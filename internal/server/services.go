@@ -47,6 +47,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	})
 	api.RegisterAuth(router, backend)
 	backend.Admin.RegisterMaintenance(router)
+	backend.Admin.RegisterTasks(router, s.progress.DescribeTasks, s.transport.FetchTasks)
 	backend.Admin.RegisterVersion(router, s.transport, s.listCertificates)
 	backend.Admin.RegisterCluster(router, admin.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	router.SetOutputBudget(s.outputBudget)

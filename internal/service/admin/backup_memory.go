@@ -20,7 +20,8 @@ var (
 	errBackupStalled = status.Error(codes.Unavailable, "quorate: the backup was ended, because its client had stopped reading and another backup needed the memory")
 )
 
-// backupMemory bounds the images that backups retain while their keys are overwritten. The memory limit has room for one further copy of a full replica.
+// backupMemory bounds the images that backups retain, in memory or on the disk, while their keys are overwritten.
+// Together they may be one further copy of a full replica.
 type backupMemory struct {
 	limitBytes   int64
 	stallTimeout time.Duration

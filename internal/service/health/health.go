@@ -66,6 +66,8 @@ type Member struct {
 	IsLearner bool   `json:"isLearner"`
 	// Report is the zero value unless IsReachable.
 	IsReachable bool `json:"isReachable"`
+	// IsStarting means that a member that is not reachable is known to be loading its data.
+	IsStarting bool `json:"isStarting,omitempty"`
 	// ConnectionError is the failure of a new peer connection, although an established one works.
 	ConnectionError string `json:"connectionError,omitempty"`
 }
@@ -193,6 +195,8 @@ func inspectMember(member Member) (findings []finding) {
 		findings = append(findings, finding{Problem{description, action}, kind, member.Name})
 	}
 	switch {
+	case member.IsStarting:
+		addFinding(findingUnreachable, "starting", "wait until it has loaded its data")
 	case !member.IsReachable:
 		addFinding(findingUnreachable, "unreachable", "start the replica or repair its network; if its machine is lost and a quorum serves, run `quorate member replace`")
 	case member.Problem != "":

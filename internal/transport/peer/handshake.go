@@ -73,6 +73,8 @@ type hello struct {
 	IsConfirmed       bool   `json:"isConfirmed,omitempty"`
 	Refusal           string `json:"refusal,omitempty"`
 	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
+	// Tasks answers purposeDiscovery.
+	Tasks []string `json:"tasks,omitempty"`
 	// Report is opaque to the transport.
 	Report json.RawMessage `json:"report,omitempty"`
 }
@@ -209,6 +211,9 @@ func (t *Transport) acceptPeer(c *connection, acceptTLS func() error) (err error
 	}
 	local := t.buildHello()
 	local.IsConfirmed = isConfirmed
+	if c.remote.Purpose == purposeDiscovery {
+		local.Tasks = t.options.Progress.DescribeTasks()
+	}
 	if buildReport := t.buildReport.Load(); buildReport != nil && c.remote.Purpose == purposeReport {
 		local.Report = (*buildReport)()
 	}

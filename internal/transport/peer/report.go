@@ -18,17 +18,28 @@ func (t *Transport) SetReportSource(buildReport func() json.RawMessage) {
 // FetchReport asks member for its health report on a new connection, so it also checks the member's address and both
 // certificates. The report is nil if the cluster version predates reports, or if the member is still starting.
 func (t *Transport) FetchReport(member raft.Member) (json.RawMessage, error) {
-	local, queryPurpose := t.buildHello(), purposeReport
-	if local.PromisedVersion < reportVersion {
+	queryPurpose := purposeReport
+	if t.buildHello().PromisedVersion < reportVersion {
 		queryPurpose = purposeDiscovery
 	}
+	remote, err := t.queryMember(member, queryPurpose)
+	return remote.Report, err
+}
+
+// FetchTasks returns the running tasks of member. It answers also while it loads its data and has no client port.
+func (t *Transport) FetchTasks(member raft.Member) ([]string, error) {
+	remote, err := t.queryMember(member, purposeDiscovery)
+	return remote.Tasks, err
+}
+
+func (t *Transport) queryMember(member raft.Member, queryPurpose purpose) (hello, error) {
 	c, err := t.dialPeer(member.PeerAddress, queryPurpose, 0)
 	if err != nil {
-		return nil, err
+		return hello{}, err
 	}
 	c.cancel(nil)
-	if c.remote.ClusterID != local.ClusterID || c.remote.MemberID != member.ID {
-		return nil, fmt.Errorf("member %x answers at %s", c.remote.MemberID, member.PeerAddress)
+	if c.remote.ClusterID != t.buildHello().ClusterID || c.remote.MemberID != member.ID {
+		return hello{}, fmt.Errorf("member %x answers at %s", c.remote.MemberID, member.PeerAddress)
 	}
-	return c.remote.Report, nil
+	return c.remote, nil
 }

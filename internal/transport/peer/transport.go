@@ -20,6 +20,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/progress"
 	"quorate/internal/raft"
 	"quorate/internal/transport/listener"
 )
@@ -71,6 +72,8 @@ type Options struct {
 	// needs all of them to be empty. FormerVotersPath is the file that lists them.
 	FormerVoters     raft.Membership
 	FormerVotersPath string
+	// Progress, if set, has the tasks that FetchTasks returns to other members.
+	Progress *progress.Tracker
 	// Timeout is the silence after which a connection is closed.
 	Timeout time.Duration
 	// RequiresSameUser refuses the local processes of users other than this one and root. It protects a plaintext port on loopback.
