@@ -27,8 +27,7 @@ of every lease that has one, so each such client lists its locks once.
 | A stock client takes a marked key, or a put moves it | Keeping the deadline, which that client can outlast | The deadline is dropped, and the lease becomes unrenewable. If the lease has other keys, the break must be repeated with `force` |
 | The permission at the grant | The stored credential, which would drop every waiter of a user who changed a password | The user's name |
 
-Semaphores and shared locks would add a weight to `Origin`, and a sum to `queue`. The rule for a grant is only in `findDueWaiter` and `isFree`.
-Positions already order the contenders of one revision, as an acquisition of several names needs, and the backlog paces any number of grants.
+[shares-and-groups](shares-and-groups.md) and [lock-any-in-apply](lock-any-in-apply.md) build on this, and reduce that price.
 
 ## Measurements
 

@@ -10,7 +10,7 @@ import (
 
 var (
 	faultCount = flag.Int("faults", 2, "timeouts, breaks and writes of the key NAME in a schedule")
-	isThorough = flag.Bool("thorough", false, "let messages be lost and late in the scenarios of three actors too")
+	isThorough = flag.Bool("thorough", false, "add lost messages for three actors, and a fourth request for shares")
 )
 
 // scenario selects the actors of one search. An actor without attempts takes no step.

@@ -2,7 +2,34 @@ package main
 
 var coordinationSeeds = suite{"./test/sim", "^TestSeedsWithCoordination$", "-max-failures 1"}
 
+var shareModel = suite{packagePath: "./test/lockmodel", testPattern: "^TestNoScheduleViolatesSharesOrGroups$"}
+
 var lockMutations = []mutation{
+	{
+		"semaphore ignores the weight of a waiter", "internal/state/coord/queue.go",
+		"share.Weight <= share.Capacity", "1 <= share.Capacity",
+		shareModel,
+	},
+	{
+		"share overtakes a waiter", "internal/state/fsm/lock_shares.go",
+		" && m.findFirstUnadmitted(first) == nil", "",
+		shareModel,
+	},
+	{
+		"group is granted at its first admission", "internal/state/fsm/lock_groups.go",
+		"waiter.Group.LacksOneAdmission()", "true",
+		shareModel,
+	},
+	{
+		"group outlives a member", "internal/state/fsm/lock_groups.go",
+		"\t\t\tm.deleteKey(transaction, member.Key)\n", "\t\t\t_ = member\n",
+		shareModel,
+	},
+	{
+		"name of a set is granted beside a try-lock", "internal/state/fsm/lock_any.go",
+		" && m.store.GetUncommitted(name).Lease == 0", "",
+		shareModel,
+	},
 	{
 		"lock is granted beside a try-lock", "internal/state/fsm/lock_grants.go",
 		"m.store.GetUncommitted(name).Lease != 0", "false",

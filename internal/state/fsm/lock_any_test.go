@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 )
@@ -141,4 +146,61 @@ func TestLimitsOfNameSets(t *testing.T) {
 			m.requireFailure(request, coordinationpb.Failure_REASON_LIMIT_REACHED)
 		}
 	}
+}
+
+func TestSetNeedsPermissionForEachName(t *testing.T) {
+	m := newLockMachine(t)
+	m.enableAuth()
+	permission := auth.Permission{Type: authpb.Permission_READWRITE, Key: []byte("p"), End: []byte("q")}
+	m.changeAuth(auth.Change{Operation: auth.GrantPermission, Role: "jobs", Permission: permission})
+	m.caller = auth.Identity{Name: auth.RootName}
+	holder := m.acquireLock("p", 1)
+	m.acquireLock("a", 1)
+	m.acquireAny(buildAcquireAny(2, "a", "p", "z"))
+	m.caller = auth.Identity{Name: "alice"}
+	for _, request := range []proto.Message{
+		buildAcquireAny(3, "a", "p", "z"), buildAcquireByID(3, "a", "p", "z"), buildAcquireAll(3, "a", "z"),
+	} {
+		m.requireRefusal(request, rpctypes.ErrGRPCPermissionDenied)
+	}
+	waiter := m.acquireAny(buildAcquireAny(3, "a", "p")).Contender
+	members := m.acquireGroup(buildAcquireAll(4, "pp", "a"))
+	m.acquireAny(buildAcquireByID(3, "a", "p"))
+	m.changeAuth(auth.Change{Operation: auth.RevokePermission, Role: "jobs", Permission: permission})
+	m.caller = auth.Identity{Name: "alice"}
+	m.requireRefusal(buildAcquireByID(5, "a", "p"), rpctypes.ErrGRPCPermissionDenied)
+
+	// The grants check the names that the user has lost, also that of a member which was admitted before.
+	m.caller = auth.Identity{Name: auth.RootName}
+	m.requireEvents(buildRelease(holder), "1:delete p/1 2:delete "+string(waiter.Key))
+	m.requireEvents(buildDelete("a/1", ""), "1:delete a/1 2:delete "+string(members[0].Key)+" 2:delete a/4")
+}
+
+func TestGroupsAndSetsRespectQuotaExceptAtGrant(t *testing.T) {
+	m := newLockMachine(t)
+	m.Apply(buildLimitCommand("b", 1000), nil)
+	holder := m.acquireLock("b", 1)
+	waiter := m.acquireAny(buildAcquireAny(2, "b")).Contender
+	m.Apply(buildLimitCommand("b", 1), nil)
+	m.setLogTime(time.Second)
+	m.requireErrorText(buildAcquireAll(3, "a", "b"), `"b" is exceeded`)
+	m.requireErrorText(buildAcquireAny(3, "bb"), `"b" is exceeded`)
+	m.releaseLock(buildRelease(holder))
+	m.requireQueue("b", "b/2:granted")
+	m.releaseLock(buildRelease(waiter))
+	requireEqual(t, "the use of the quota", m.ListQuotas()[0].UsedBytes, 0)
+}
+
+func TestRestoreFromBackupEndsGroupsAndSets(t *testing.T) {
+	m := newLockMachine(t)
+	m.acquireGroup(buildAcquireAll(1, "a", "b"))
+	m.acquireAny(buildAcquireAny(2, "a", "c"))
+	m.acquireAny(buildAcquireAny(3, "a", "c"))
+	m.EndFormerLocks(time.Second)
+	m = m.restoreCopy()
+	requireEqual(t, "whether no state remains",
+		m.locks.IsEmpty() && m.locks.Groups.IsEmpty() && m.locks.NameSets.IsEmpty(), true)
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 6, TTL: lockTestTTLSeconds})
+	m.requireFailure(buildAcquireAll(6, "a", "b"), coordinationpb.Failure_REASON_RESTORE_DELAY)
+	m.requireFailure(buildAcquireAny(6, "a", "c"), coordinationpb.Failure_REASON_RESTORE_DELAY)
 }

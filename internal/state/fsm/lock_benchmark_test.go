@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/command"
@@ -123,5 +124,83 @@ func BenchmarkManyContenders(b *testing.B) {
 				run(m)
 			}
 		})
+	}
+}
+
+// benchmarkCycles fills a machine with the requests of leaseCount leases. Each iteration then releases the holder of a
+// random element of names, which grants a waiter, and repeats the request of the holder's lease.
+func benchmarkCycles(b *testing.B, leaseCount int, names []string, buildRequest func(index int) proto.Message) {
+	m := buildLockMachine(b, lockShape{leaseCount: leaseCount})
+	commands := map[int64][]byte{}
+	for index := range leaseCount {
+		commands[getMixLeaseID(index)] = m.buildCommand(buildRequest(index))
+		m.applyRequest(buildRequest(index))
+	}
+	initialCount := m.GetLockCounts().GrantCount
+	random := rand.New(rand.NewPCG(1, 2))
+	var release []byte
+	var result Result
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		holder := m.locks.FindFirst([]byte(names[random.IntN(len(names))]))
+		release = appendLockCommand(release[:0], command.KindRelease, holder.Key, holder.Lease)
+		m.Apply(wire.AppendInt(release, 4, holder.Token), &result)
+		m.Apply(commands[holder.Lease], &result)
+		if result.Err != nil {
+			b.Fatal(result.Err)
+		}
+		m.reclaimPeriodically(index)
+	}
+	requireEqual(b, "the number of grants", m.GetLockCounts().GrantCount-initialCount, uint64(b.N))
+}
+
+// BenchmarkHandoverOfEachForm has as many holders of the semaphore as waiters, and one holder for each name of the set.
+func BenchmarkHandoverOfEachForm(b *testing.B) {
+	for _, waiterCount := range []int{100, 10_000, 60_000} {
+		b.Run(fmt.Sprint("semaphore/waiters=", waiterCount), func(b *testing.B) {
+			benchmarkCycles(b, 2*waiterCount, []string{"a"}, func(index int) proto.Message {
+				return buildShare("a", getMixLeaseID(index), int64(waiterCount), 1)
+			})
+		})
+		b.Run(fmt.Sprint("group/waiters=", waiterCount), func(b *testing.B) {
+			benchmarkCycles(b, waiterCount+1, []string{"a"}, func(index int) proto.Message {
+				return buildAcquireAll(getMixLeaseID(index), "a", "b")
+			})
+		})
+		for _, nameCount := range []int{8, 8000} {
+			b.Run(fmt.Sprintf("any/names=%d/waiters=%d", nameCount, waiterCount), func(b *testing.B) {
+				names := listNumberedNames("shard", nameCount)
+				byID := buildAcquireByID(0, names...)
+				benchmarkCycles(b, nameCount+waiterCount, names, func(index int) proto.Message {
+					if index == 0 {
+						return buildAcquireAny(getMixLeaseID(index), names...)
+					}
+					byID.Lease = getMixLeaseID(index)
+					return byID
+				})
+			})
+		}
+	}
+}
+
+// BenchmarkTransferToFullLease moves the oldest contender between two leases, in whose lists it precedes all others.
+func BenchmarkTransferToFullLease(b *testing.B) {
+	m := newLockMachine(b)
+	moved := m.acquireLock("moved", 1)
+	for index := range 2 * (MaxLeaseKeyCount - 1) {
+		m.Apply(m.buildCommand(buildAcquire(formatQueueName(index), int64(1+index%2))), nil)
+	}
+	for b.Loop() {
+		m.applyRequest(buildTransfer(moved, 3-moved.Lease))
+		moved.Lease = 3 - moved.Lease
+	}
+}
+
+// BenchmarkSetOfOneClient stores and drops a set in each iteration, because nobody else waits for it or holds it.
+func BenchmarkSetOfOneClient(b *testing.B) {
+	m := newLockMachine(b)
+	request := buildAcquireAny(1, listNumberedNames("shard", 8000)...)
+	for b.Loop() {
+		m.releaseLock(buildRelease(m.acquireAny(request).Holder))
 	}
 }

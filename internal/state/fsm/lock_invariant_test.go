@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
 	"quorate/internal/state/coord"
-	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
 
@@ -33,6 +33,8 @@ type overlapSimulation struct {
 	slow       *testMachine
 	restarting *testMachine
 	names      []string
+	// drawsGroups adds shares, AcquireAll and AcquireAny.
+	drawsGroups bool
 }
 
 func (s *overlapSimulation) drawName() string { return s.names[s.IntN(len(s.names))] }
@@ -82,6 +84,8 @@ func (s *overlapSimulation) drawRequest() proto.Message {
 		return &pb.LeaseGrantRequest{ID: s.drawLeaseID(), TTL: 2 + s.Int64N(4)}
 	case choice < 4:
 		return &pb.LeaseKeepAliveRequest{ID: s.drawLeaseID()}
+	case choice < 10 && s.drawsGroups:
+		return s.drawAcquisition(s.drawLeaseID())
 	case choice < 10:
 		return buildAcquire(s.drawName(), s.drawLeaseID())
 	case choice < 12:
@@ -102,13 +106,15 @@ func (s *overlapSimulation) drawRequest() proto.Message {
 	return &coordinationpb.BreakRequest{Name: name, Token: contender.Token, Immediately: s.IntN(3) == 0, Force: true}
 }
 
-func (s *overlapSimulation) applyToBoth(request proto.Message) {
+// applyToBoth returns the result of formatReason.
+func (s *overlapSimulation) applyToBoth(request proto.Message) string {
 	var slowResult, restartingResult Result
 	s.slow.Apply(s.slow.buildCommand(request), &slowResult)
 	s.restarting.Apply(s.restarting.buildCommand(request), &restartingResult)
 	requireEqual(s.t, fmt.Sprint("the outcome of ", request),
 		fmt.Sprintf("%v %x", slowResult.Err, slowResult.Response),
 		fmt.Sprintf("%v %x", restartingResult.Err, restartingResult.Response))
+	return formatReason(slowResult.Err)
 }
 
 // fillRanges makes the range deletes of request large.
@@ -143,9 +149,14 @@ func (s *overlapSimulation) runStep() {
 	revision := s.slow.store.GetRevision()
 	s.applyToBoth(request)
 	step := fmt.Sprintf("%T{%v}", request, request)
+	s.checkEvents(step, revision)
+	s.compareReplicas(step)
+}
+
+// compareReplicas also checks each queue, and then sometimes restarts, completes deletions and compacts.
+func (s *overlapSimulation) compareReplicas(step string) {
 	requireEqual(s.t, "the partial hash after "+step, s.slow.GetPartialHash(), s.restarting.GetPartialHash())
 	expectedHash := s.restarting.GetHash()
-	s.checkEvents(step, revision)
 	for _, name := range s.names {
 		s.checkQueue(step, []byte(name))
 	}
@@ -180,12 +191,35 @@ func (s *overlapSimulation) checkQueue(step string, name []byte) {
 	queue := formatContenders(contenders)
 	s.slow.requireQueue(string(name), queue)
 	requireEqual(s.t, "the due waiter in "+queue+" after "+step, s.restarting.findDueWaiter(name), nil)
+	var weight int64
 	for index, contender := range contenders {
+		weight += contender.Share.GetWeight()
 		isHolder := contender.State != coordinationpb.ContenderState_CONTENDER_STATE_WAITING
 		if contender.Form != coord.FormCoordination || !isHolder {
 			continue
 		}
-		requireEqual(s.t, "the holder's index in "+queue+" after "+step, index, 0)
+		s.checkGroup(step, contender)
+		if contender.Share == nil {
+			requireEqual(s.t, "the holder's index in "+queue+" after "+step, index, 0)
+			continue
+		}
+		isExclusive := func(earlier *coordinationpb.Contender) bool {
+			return earlier.Share == nil && earlier.Form != coord.FormTryLock
+		}
+		isFitting := weight <= cmp.Or(contender.Share.Capacity, weight) &&
+			!slices.ContainsFunc(contenders[:index], isExclusive)
+		requireEqual(s.t, "whether the holders fit in "+queue+" after "+step, isFitting, true)
+	}
+}
+
+// checkGroup requires that the group of holder is complete and has no waiter, unless a sweep is pending.
+func (s *overlapSimulation) checkGroup(step string, holder *coordinationpb.Contender) {
+	contender, _ := s.restarting.findContender(holder.Key)
+	members, isComplete := s.restarting.listMembers(contender)
+	description := fmt.Sprintf("the group of %s after %s", holder.Key, step)
+	requireEqual(s.t, "whether a sweep is due for "+description, isComplete || s.restarting.hasLockBacklog(), true)
+	for _, member := range members {
+		requireEqual(s.t, "the state in "+description, member.State, contender.State)
 	}
 }
 
@@ -193,14 +227,7 @@ func TestLocksKeepInvariantsUnderOverlappingNamesAndWrites(t *testing.T) {
 	for seed := range uint64(len(overlappingNames)) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			s := overlapSimulation{
-				Rand:       rand.New(rand.NewPCG(seed, 0)),
-				t:          t,
-				slow:       &testMachine{Machine: NewWithStore(mvcc.NewForSimulation()), t: t},
-				restarting: newNewestMachine(t),
-			}
-			s.slow.RaiseVersion(NewestVersion)
-			s.names = overlappingNames[:1+seed]
+			s := newOverlapSimulation(t, seed, overlappingNames[:1+seed])
 			for range 1000 {
 				s.runStep()
 			}
