@@ -13,11 +13,12 @@ import (
 
 // listCoordinationMethods returns the methods of the Coordination service, except for Wait and Renew.
 func listCoordinationMethods() []*method {
-	methods := []*method{{
-		path:         coordinationpb.Coordination_ListContenders_FullMethodName,
-		isRepeatable: true,
-		convertError: explainUnknownMethod,
-	}}
+	var methods []*method
+	for _, path := range []string{
+		coordinationpb.Coordination_ListContenders_FullMethodName, coordinationpb.Coordination_ListQueues_FullMethodName,
+	} {
+		methods = append(methods, &method{path: path, isRepeatable: true, convertError: explainUnknownMethod})
+	}
 	for kind, command := range batchrpc.ListCommands() {
 		methods = append(methods, &method{path: command.Method, kind: kind, isFenced: command.IsFenced})
 	}

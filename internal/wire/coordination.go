@@ -139,10 +139,11 @@ const ReleasePreviousStateField = 2
 
 // ReleaseRequest is coordinationpb.ReleaseRequest.
 type ReleaseRequest struct {
-	Key   []byte
-	Lease int64
-	Epoch uint64
-	Token int64
+	Key      []byte
+	Lease    int64
+	Epoch    uint64
+	Token    int64
+	IsUnused bool
 }
 
 // Decode replaces r by message.
@@ -159,6 +160,8 @@ func (r *ReleaseRequest) Decode(message []byte) error {
 			r.Epoch = reader.Varint
 		case 4<<3 | VarintType:
 			r.Token = int64(reader.Varint)
+		case 5<<3 | VarintType:
+			r.IsUnused = reader.Varint != 0
 		}
 	}
 	return reader.GetError()

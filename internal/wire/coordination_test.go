@@ -34,7 +34,7 @@ func FuzzDecodeLockRequests(f *testing.F) {
 			actualAcquire.Share = &coordinationpb.Share{Capacity: acquire.Capacity, Weight: acquire.Weight}
 		}
 		actualRelease := &coordinationpb.ReleaseRequest{
-			Key: release.Key, Lease: release.Lease, Epoch: release.Epoch, Token: release.Token,
+			Key: release.Key, Lease: release.Lease, Epoch: release.Epoch, Token: release.Token, IsUnused: release.IsUnused,
 		}
 		isEqual := proto.Equal(actualAcquire, &expectedAcquire) && proto.Equal(actualRelease, &expectedRelease)
 		if isValid && !isEqual {

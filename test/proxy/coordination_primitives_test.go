@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -48,9 +49,61 @@ func (c coordinationCaller) checkBarrier() {
 	c.requireFailure(err, codes.FailedPrecondition, cpb.Failure_REASON_GENERATION_AHEAD)
 }
 
+func (c coordinationCaller) checkWorkQueue() {
+	claim := testutil.RequireResult(c.Claim(c.ctx, &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease(), Epoch: 1}))(c.t)
+	worker := claim.Contender
+	requireState := c.watchStates(worker)
+	requireState(cpb.ContenderState_CONTENDER_STATE_WAITING)
+	submit := &cpb.SubmitRequest{Name: c.name, SinceRevision: claim.Header.Revision, Items: []*cpb.Item{
+		{Id: []byte("low"), Value: []byte("second"), Priority: -1}, {Id: []byte("high"), Value: []byte("first")},
+	}}
+	testutil.RequireResult(c.Submit(c.ctx, submit))(c.t)
+	requireState(cpb.ContenderState_CONTENDER_STATE_GRANTED)
+	job := testutil.RequireResult(c.Wait(c.ctx, &cpb.WaitRequest{Key: worker.Key, Token: worker.Token}))(c.t).Job
+	if string(job.GetItem().GetValue()) != "first" || job.Attempt != 1 {
+		c.t.Fatalf("Wait returned the job %v, expected the first attempt of the item high", job)
+	}
+	queues := testutil.RequireResult(c.ListQueues(c.ctx, &cpb.ListQueuesRequest{Prefix: c.name}))(c.t).Queues
+	if len(queues) != 1 || queues[0].WaitingItems != 1 || queues[0].ClaimedItems != 1 {
+		c.t.Errorf("the queues are %v, expected one with a waiting and a claimed item", queues)
+	}
+	put := &cpb.Operation_Put{Key: c.formatKey("-result"), Value: []byte("done")}
+	complete := &cpb.CompleteRequest{
+		Key: worker.Key, Lease: worker.Lease, Epoch: 1, Token: worker.Token, ItemRevision: job.ItemRevision,
+		Operations: []*cpb.Operation{{Request: &cpb.Operation_RequestPut{RequestPut: put}}}, ClaimNext: true,
+	}
+	next := testutil.RequireResult(c.Complete(c.ctx, complete))(c.t)
+	if result := c.readValue(put.Key); result != "done" || next.Job.GetItem().GetPriority() != -1 {
+		c.t.Errorf("Complete returned %v and wrote %q, expected the item low and the result", next, result)
+	}
+	_, err := c.Complete(c.ctx, complete)
+	c.requireFailure(err, codes.FailedPrecondition, cpb.Failure_REASON_CONTENDER_LOST)
+	if response := testutil.RequireResult(c.Submit(c.ctx, submit))(c.t); len(response.DuplicateIndexes) != 2 {
+		c.t.Errorf("the repeated Submit returned %v, expected two duplicates", response)
+	}
+	c.checkReturnToWaitingCall(worker.Lease)
+}
+
+// checkReturnToWaitingCall ends the lease that has claimed the only item, while another worker calls Wait.
+func (c coordinationCaller) checkReturnToWaitingCall(leaseID int64) {
+	request := &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease()}
+	worker := testutil.RequireResult(c.Claim(c.ctx, request))(c.t).Contender
+	revocationErrors := make(chan error, 1)
+	time.AfterFunc(50*time.Millisecond, func() {
+		_, err := pb.NewLeaseClient(c.conn).LeaseRevoke(c.ctx, &pb.LeaseRevokeRequest{ID: leaseID})
+		revocationErrors <- err
+	})
+	job := testutil.RequireResult(c.Wait(c.ctx, &cpb.WaitRequest{Key: worker.Key, Token: worker.Token}))(c.t).Job
+	testutil.RequireNoError(c.t, <-revocationErrors)
+	if string(job.GetItem().GetValue()) != "second" || job.Attempt != 2 {
+		c.t.Errorf("Wait returned the job %v, expected the second attempt of the item low", job)
+	}
+}
+
 func TestQueuesBarriersAndCountersWorkOnEveryPath(t *testing.T) {
 	t.Parallel()
 	runOnEveryPath(t, nil, func(*cluster.Cluster) {}, func(c coordinationCaller) {
+		c.checkWorkQueue()
 		c.checkCounter()
 		c.checkBarrier()
 	})

@@ -16,6 +16,7 @@ import (
 // coordinationScenarios follow applyScenarios from cluster version 5.
 var coordinationScenarios = []applyScenario{
 	{"coordination", (*logRecorder).applyCoordinationScenario},
+	{"queues", (*logRecorder).applyQueueScenario},
 	{"raise to version 5", func(l *logRecorder) {
 		l.machine = fsm.New()
 		l.machine.RaiseVersion(fsm.VersionContenders)

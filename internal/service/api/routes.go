@@ -45,6 +45,7 @@ func registerCoordination(router *rpc.Router, e *executor.Executor) {
 	router.HandleUnary(coordinationpb.Coordination_Renew_FullMethodName, e.BuildWriteHandler(command.KindLeaseRenew))
 	router.HandleUnary(coordinationpb.Coordination_ListContenders_FullMethodName,
 		e.BuildReadHandler(executor.ReadContenders))
+	router.HandleUnary(coordinationpb.Coordination_ListQueues_FullMethodName, e.BuildReadHandler(executor.ReadQueues))
 }
 
 // RegisterLease adds etcd's Lease service to router.

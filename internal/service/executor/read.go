@@ -35,6 +35,7 @@ const (
 	ReadLeases
 	ReadLeasedKeys
 	ReadContenders
+	ReadQueues
 )
 
 // read is a request that changes nothing. Its Body is decoded again when it runs, which costs less than keeping the
@@ -83,7 +84,7 @@ func (e *Executor) checkRead(r *read) error {
 		}
 		r.isSerializable = summary.IsSerializable
 		return err
-	case ReadContenders:
+	case ReadContenders, ReadQueues:
 		return nil
 	default:
 		_, err := wire.DecodeInt(r.Body, wire.LeaseIDField)
@@ -229,6 +230,12 @@ func evaluateRead(query *fsm.Query, options *fsm.QueryOptions, kind ReadKind, bo
 		includesKeys, _ := wire.DecodeInt(body, wire.TimeToLiveKeysField)
 		id, _ := wire.DecodeInt(body, wire.LeaseIDField)
 		return query.ReadTimeToLive(options, id, includesKeys != 0)
+	case ReadQueues:
+		var request coordinationpb.ListQueuesRequest
+		if proto.Unmarshal(body, &request) != nil {
+			return nil, wire.ErrMalformed
+		}
+		return query.ReadQueues(options, &request)
 	case ReadContenders:
 		var request coordinationpb.ListContendersRequest
 		if proto.Unmarshal(body, &request) != nil {

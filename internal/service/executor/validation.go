@@ -111,7 +111,11 @@ func (e *Executor) checkGrant(message []byte) ([]byte, error) {
 // checkCommand validates the request of a batchrpc.Command. fsm.ErrUpgradeNotFinalized is final only after a barrier.
 func (e *Executor) checkCommand(kind command.Kind, request []byte) (fsm.Write, error) {
 	write, err := e.node.Machine.PrepareCoordination(kind, request)
-	if err == nil && batchrpc.Kind(kind).GetCommand().AddsData {
+	addsData := batchrpc.Kind(kind).GetCommand().AddsData
+	if err == nil && (kind == command.KindClaim || kind == command.KindComplete) {
+		addsData = e.node.IsOverQuota() && e.node.Machine.AddsQueueData(write)
+	}
+	if err == nil && addsData {
 		err = e.checkQuota(request)
 	}
 	return write, err

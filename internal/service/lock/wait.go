@@ -12,6 +12,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 var errIncompleteWait = status.Error(codes.InvalidArgument,
@@ -32,6 +33,7 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 	if w == nil {
 		return
 	}
+	w.needsValue = true
 	w.completeCall = func(flushQueue *rpc.FlushQueue, header *etcdserverpb.ResponseHeader, err error) {
 		s.finishCall(w)
 		switch {
@@ -47,6 +49,9 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 			}
 			// WaitResponse has the same encoding.
 			encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
+			if _, isJob := wire.DecodeJob(w.grantedValue); isJob {
+				encoded = wire.AppendBytes(encoded, wire.WaitJobField, w.grantedValue)
+			}
 			call.Reply(flushQueue, encoded)
 		}
 	}

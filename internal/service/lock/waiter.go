@@ -62,6 +62,8 @@ type waiter struct {
 	executor rpc.Executor
 	memory   *budget.Reservation
 	key      []byte
+	// needsValue makes the reads return the value of key.
+	needsValue bool
 	// completeCall runs once. header is that of the latest response about the key.
 	completeCall func(flushQueue *rpc.FlushQueue, header *etcdserverpb.ResponseHeader, err error)
 	// localQueues.mutex guards these two.
@@ -79,6 +81,8 @@ type waiter struct {
 	isGranted, needsRead bool
 	// grantRevision is that of the last event which showed the grant. It may follow header.
 	grantRevision int64
+	// grantedValue is the value of the granted key, if needsValue is set.
+	grantedValue []byte
 	// confirmationDeadline is the boot time until which the latest read confirms a grant.
 	confirmationDeadline time.Duration
 	// endedWatch must still be closed.
@@ -234,7 +238,9 @@ func (w *waiter) readKey(flushQueue *rpc.FlushQueue) {
 			}
 		})
 	}
-	request, _ := proto.Marshal(newStateRequest(w.key))
+	stateRequest := newStateRequest(w.key)
+	stateRequest.KeysOnly = !w.needsValue
+	request, _ := proto.Marshal(stateRequest)
 	w.service.getRoutes().readKey(flushQueue, &innerCall{w.info, handleResponse}, request)
 }
 
@@ -253,6 +259,7 @@ func (w *waiter) recordReadLocked(response *etcdserverpb.RangeResponse, deadline
 	case state == kv.ContenderGranted:
 		// This read followed the grant, so its age does not matter.
 		w.isGranted = true
+		w.grantedValue = current.Value
 		w.confirmationDeadline = math.MaxInt64
 	}
 }
@@ -309,6 +316,7 @@ func (w *waiter) recordEventLocked(current *mvccpb.KeyValue) {
 	case isIntact && state == kv.ContenderWaiting:
 	case isIntact && state == kv.ContenderGranted:
 		w.isGranted = true
+		w.grantedValue = current.Value
 		w.grantRevision = current.ModRevision
 	default:
 		w.isGranted = false

@@ -40,6 +40,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	m.collectRequests(metrics)
 	m.collectStore(metrics)
 	m.collectLocks(metrics)
+	m.collectQueues(metrics)
 	m.collectHealth(metrics)
 }
 

@@ -176,14 +176,18 @@ func newReplicaPair(t *testing.T) *replicaPair {
 	return pair
 }
 
+func formatResult(result *Result) string {
+	return fmt.Sprintf("%v %d %x", result.Err, result.Revision, result.Response)
+}
+
 // applyRequest returns the result of request, which must be the same on both replicas.
 func (p *replicaPair) applyRequest(request proto.Message) Result {
 	var result, other Result
 	p.slow.Apply(p.slow.buildCommand(request), &result)
 	p.restarting.Apply(p.slow.buildCommand(request), &other)
 	requireEqual(p.slow.t, "the result on the second replica",
-		fmt.Sprint(other.Err, other.Revision, string(other.Response)),
-		fmt.Sprint(result.Err, result.Revision, string(result.Response)))
+		formatResult(&other),
+		formatResult(&result))
 	return result
 }
 
@@ -193,6 +197,7 @@ func (p *replicaPair) disturbReplicas(random *rand.Rand) {
 	switch random.IntN(60) {
 	case 0:
 		p.restarting = p.restarting.restoreCopy()
+		p.restarting.executor.header = p.slow.executor.header
 	case 1:
 		p.slow.ReclaimMemoryIncrementally()
 	case 2:

@@ -81,6 +81,7 @@ func (m *Machine) EndFormerLocks(delay time.Duration) {
 	transaction.Commit()
 	m.locks.Groups.Clear()
 	m.recreateKeys(retainedKeys)
+	m.returnFormerClaims()
 	m.makeLeasesUnrenewable()
 	m.origin.Store(&Origin{AncestorIDs: m.GetOrigin().AncestorIDs, DelayEnd: m.GetLogTime() + delay})
 }

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
+	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
 )
 
@@ -42,6 +43,7 @@ const (
 	lockSection
 	leaseLockStateSection
 	lockCallSection
+	queueSection
 	sectionCount
 )
 
@@ -75,6 +77,7 @@ type Capture struct {
 	sessions      []byte
 
 	locks               *coord.Snapshot
+	queues              *workqueue.Snapshot
 	lockCalls           []byte
 	origin              *Origin
 	maxHolderTTLSeconds int64
@@ -92,6 +95,7 @@ func (m *Machine) Capture() *Capture {
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
+		queues:    m.queues.TakeSnapshot(),
 		lockCalls: m.lockCalls.Encode(),
 	}
 }
@@ -117,6 +121,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[tokenExtensionSection] = c.tokenExtensions
 	sections[restoreSection] = encodeRestoreState(c.maxHolderTTLSeconds, c.origin)
 	sections[lockSection] = c.locks.Encode()
+	sections[queueSection] = c.queues.Encode()
 	sections[lockCallSection] = c.lockCalls
 	sections[leaseLockStateSection] = c.leases.EncodeLockStates()
 	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
@@ -168,7 +173,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	m.authState.Store(authState)
 	logTime := time.Duration(binary.LittleEndian.Uint64(metadata[1:]))
 	storeImage := kv.Image{Metadata: remaining, Chunks: image.Chunks}
-	if err := m.restoreStore(storeImage, leases, quotas, sections[lockSection], logTime); err != nil {
+	if err := m.restoreStore(storeImage, leases, quotas, &sections, logTime); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
@@ -182,7 +187,7 @@ func (m *Machine) Restore(image kv.Image) error {
 // restoreStore replaces the store and the leases together, because leases refer to the store's key IDs.
 // A lease query subtracts logTime from their deadlines, so it changes in the same critical section.
 func (m *Machine) restoreStore(
-	image kv.Image, leases *lease.Table, quotas quota.Table, encodedLocks []byte, logTime time.Duration,
+	image kv.Image, leases *lease.Table, quotas quota.Table, sections *[sectionCount][]byte, logTime time.Duration,
 ) error {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
@@ -200,7 +205,8 @@ func (m *Machine) restoreStore(
 	if err != nil {
 		return err
 	}
-	if err := m.locks.Restore(encodedLocks, contenders); err != nil {
+	err = errors.Join(m.locks.Restore(sections[lockSection], contenders), m.queues.Restore(sections[queueSection]))
+	if err != nil {
 		return err
 	}
 	// The last transaction is a part of the former store, and would keep all of it alive.

@@ -24,6 +24,7 @@ type leaseReading struct {
 	// keyValues refers to the memory of the view.
 	keyValues  []kv.KeyValue
 	contenders *contenderPage
+	queues     *queuePage
 }
 
 func (r *leaseReading) getRemainingSeconds(record lease.Record) int64 {

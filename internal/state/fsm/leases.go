@@ -97,6 +97,7 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 	}
 	cost := getLeaseKeysCost(target.GetKeyCount(), target.GetKeyBytes())
 	m.keyIDs = m.leases.GetSortedKeys(m.keyIDs, target)
+	m.forgetLeasedItems()
 	cost += m.prepareLeaseDeletion(target.ID)
 	m.leases.Remove(target)
 	m.leaseCount.Add(-1)
@@ -118,8 +119,9 @@ func (m *Machine) GetLeaseCounts() (liveCount int, expiredCount uint64) {
 	return int(m.leaseCount.Load()), m.expiredCount.Load()
 }
 
-// GetDataBytes returns the size that the quota limits: the current keys and values, their overhead, the leases, and the users and roles.
-// Any goroutine may call it.
+// GetDataBytes returns the size that the quota limits: the current keys and values, their overhead, the leases,
+// the users and roles, and the table of queues. Any goroutine may call it.
 func (m *Machine) GetDataBytes() int64 {
-	return m.store.GetSizes().LiveBytes + leaseBytes*m.leaseCount.Load() + m.GetAuthState().GetBytes()
+	return m.store.GetSizes().LiveBytes + leaseBytes*m.leaseCount.Load() + m.GetAuthState().GetBytes() +
+		m.queues.GetBytes()
 }

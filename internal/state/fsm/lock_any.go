@@ -113,6 +113,9 @@ func (m *Machine) checkSetLimits(set *coord.NameSet) error {
 		return errKeyExists
 	}
 	for _, name := range set.Names {
+		if err := m.checkNotQueue(name); err != nil {
+			return err
+		}
 		if entries := sets.ListByName(name); len(entries) >= coord.MaxSetsPerName {
 			for _, entry := range entries {
 				m.isStoredSet(entry.Set)

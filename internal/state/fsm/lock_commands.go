@@ -212,7 +212,7 @@ func (m *Machine) findOrCreateAcquired(c *command.Decoded) (*coord.Contender, er
 	default:
 		return existing, nil
 	}
-	if err := cmp.Or(m.checkCapacity(request.Name, share), m.checkRestoreDelay()); err != nil {
+	if err := cmp.Or(m.checkDefinition(request.Name, share), m.checkRestoreDelay()); err != nil {
 		return nil, err
 	}
 	origin := coord.Origin{Form: coord.FormCoordination, User: string(c.Name), ChecksLoss: request.ChecksLossRevision}
@@ -346,6 +346,9 @@ func (m *Machine) releaseContender(request *wire.ReleaseRequest) kv.ContenderSta
 	}
 	state := m.getEffectiveState(contender)
 	transaction := m.store.Begin()
+	if request.IsUnused {
+		m.forgetWorker(contender, true)
+	}
 	m.deleteReleased(transaction, contender)
 	if contender.Group != nil {
 		// commitWrite deletes the members that a put has moved to another lease, for which that is a loss.
@@ -401,6 +404,9 @@ func (m *Machine) applyProclaim(request *coordinationpb.ProclaimRequest) (proto.
 	}
 	if contender.Form == coord.FormAnyWaiter {
 		return nil, errAnyWaiterValue
+	}
+	if contender.Form == coord.FormWorker {
+		return nil, errWorkerValue
 	}
 	put := wire.PutRequest{Key: contender.Key, Value: request.Value, Lease: contender.Lease}
 	if err := m.rewriteContenders([]*coord.Contender{contender}, []wire.PutRequest{put}); err != nil {

@@ -80,6 +80,7 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 	//nolint:intrange // A grant or the deletion of a waiter may append names.
 	for index := 0; index < len(m.touchedNames); index++ {
 		name := m.touchedNames[index]
+		cost += m.advanceQueue(name, maxCost-cost)
 		switch waiter := m.findDueWaiter(name); {
 		case waiter == nil:
 		case cost < maxCost:
@@ -176,7 +177,7 @@ func (m *Machine) advanceLocks(previousTime, logTime time.Duration) {
 }
 
 func (m *Machine) hasLockBacklog() bool {
-	return !m.locks.Backlog.IsEmpty() || m.locks.Groups.NeedsSweep()
+	return !m.locks.Backlog.IsEmpty() || m.locks.Groups.NeedsSweep() || m.queues.IsSweeping()
 }
 
 func (m *Machine) deleteBrokenContenders(logTime time.Duration) {

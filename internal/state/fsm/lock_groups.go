@@ -85,7 +85,7 @@ func (m *Machine) createGroup(
 		if m.store.GetUncommitted(key).Version != 0 || m.findMovedAcquired(resource.Name, request.Lease) != nil {
 			return nil, errKeyExists
 		}
-		if err := m.checkCapacity(resource.Name, shares[index]); err != nil {
+		if err := m.checkDefinition(resource.Name, shares[index]); err != nil {
 			return nil, err
 		}
 		puts[index] = wire.PutRequest{Key: key, Value: request.Value, Lease: request.Lease}

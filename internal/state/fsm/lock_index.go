@@ -154,6 +154,7 @@ func (m *Machine) indexPlainPut(previous *kv.KeyValue, request *wire.PutRequest)
 // forgetContender precedes the deletion of contender in the open transaction, which must end with commitWrite.
 func (m *Machine) forgetContender(contender *coord.Contender) {
 	m.locks.Remove(contender)
+	m.forgetWorker(contender, false)
 	if contender.IsAcquiredHolder() {
 		m.deletedHolderKeys = append(m.deletedHolderKeys, contender.Key)
 	}
@@ -166,6 +167,7 @@ func (m *Machine) forgetContender(contender *coord.Contender) {
 
 // recordDeletion precedes the deletion of record, which may be absent, by anything but its lease's own Release.
 func (m *Machine) recordDeletion(record *kv.KeyValue) {
+	m.forgetItem(record.Key)
 	if record.Lease != 0 {
 		m.touchIfProtected(record.Key)
 	}
@@ -179,7 +181,7 @@ func (m *Machine) recordDeletion(record *kv.KeyValue) {
 // cannot serve, because their time differs between replicas.
 func (m *Machine) prepareDeletion(transaction *mvcc.Transaction, key, end []byte) {
 	switch {
-	case m.locks.IsEmpty() && m.locks.Groups.IsEmpty():
+	case m.locks.IsEmpty() && m.locks.Groups.IsEmpty() && m.queues.IsEmpty():
 	case len(end) == 0:
 		record, _ := transaction.Get(key)
 		m.recordDeletion(&record)
@@ -197,6 +199,7 @@ func (m *Machine) prepareDeletion(transaction *mvcc.Transaction, key, end []byte
 // prepareLargeDeletion takes bounded time. A lock that the range covers entirely needs no grant and keeps no guard,
 // and the name of any other lock that loses a key is a prefix of one of the range's bounds.
 func (m *Machine) prepareLargeDeletion(key, end []byte) {
+	m.queues.RecordLargeDelete(key, end, maxIdentifierBytes)
 	m.recordGroupsInRange(key, end)
 	m.touchSetsInRange(key, end)
 	lowerNames := m.locks.ListPrefixNames(key)

@@ -18,10 +18,10 @@ func describeShare(share coord.Share) *coordinationpb.Share {
 	return &coordinationpb.Share{Capacity: share.Capacity, Weight: share.Weight}
 }
 
-// checkCapacity refuses share if the current shares of name have another capacity.
-func (m *Machine) checkCapacity(name []byte, share coord.Share) error {
-	if share.IsExclusive() {
-		return nil
+// checkDefinition refuses share if name is a work queue, or if its current shares have another capacity.
+func (m *Machine) checkDefinition(name []byte, share coord.Share) error {
+	if err := m.checkNotQueue(name); err != nil || share.IsExclusive() {
+		return err
 	}
 	other := m.findInClass(name, coord.ClassShare)
 	if other == nil || other.Share.Capacity == share.Capacity {

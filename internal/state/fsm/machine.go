@@ -22,6 +22,7 @@ import (
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
 	"quorate/internal/state/session"
+	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
 )
 
@@ -90,6 +91,7 @@ type Machine struct {
 	costBuckets     leakyBuckets
 	quotas          quota.Table
 
+	queues          *workqueue.Table
 	lockCalls       *lockcall.Table
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
@@ -109,6 +111,7 @@ type Machine struct {
 	IsReplaying         bool
 	largeDeleteObserver LargeDeleteObserver
 	breakReporter
+	queueCounters queueCounters
 
 	// replayTime is the part of GetReplayTime that does not follow from totalCost.
 	replayTime time.Duration
@@ -145,6 +148,7 @@ func NewWithStore(store *mvcc.Store) *Machine {
 	machine := &Machine{store: store, sessions: session.NewTable(), locks: coord.NewTable()}
 	machine.movedContenders = map[mvcc.KeyID]struct{}{}
 	machine.lockCalls = lockcall.NewTable()
+	machine.queues = workqueue.NewTable()
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.origin.Store(&Origin{})
@@ -193,6 +197,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.store.AdvanceTime(logTime - previous)
 	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
+	m.advanceQueueSweep(previous, logTime)
 	m.advanceLocks(previous, logTime)
 	m.advanceLockCalls(previous, logTime)
 	m.advanceQuotaCounts(index, previous, logTime)

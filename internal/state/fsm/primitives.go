@@ -6,6 +6,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/state/command"
+	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
 )
 
@@ -18,6 +19,16 @@ const maxIdentifierBytes = 1024
 type primitiveBuffers struct {
 	counterPut  wire.PutRequest
 	barrierKeys barrierKeys
+
+	submit wire.SubmitRequest
+	// itemKeys backs the keys of itemPuts.
+	itemKeys      []byte
+	itemPuts      []wire.PutRequest
+	deadLetterKey []byte
+	lastPolicy    *workqueue.Policy
+	complete      wire.CompleteRequest
+	workerPut     wire.PutRequest
+	job           []byte
 }
 
 func isPrimitiveKind(kind command.Kind) bool {
@@ -28,13 +39,20 @@ func isPrimitiveKind(kind command.Kind) bool {
 func (m *Machine) preparePrimitive(kind command.Kind, message []byte) (write Write, err error) {
 	write = Write{Kind: kind, Request: message, Cost: operationCost}
 	switch kind { //nolint:exhaustive // The caller has checked isPrimitiveKind.
+	case command.KindSubmit:
+		var request wire.SubmitRequest
+		err = decodeSubmit(&request, message)
+		write.Cost = getSubmitCost(&request, len(message))
+	case command.KindClaim:
+		write.Cost = coordinationCost
+		err = decodeClaim(new(wire.AcquireRequest), message)
+	case command.KindComplete:
+		write.Cost, err = m.estimateCompletion(message)
 	case command.KindArrive:
 		write.Cost += operationCost
 		err = decodeArrive(new(wire.ArriveRequest), message)
 	case command.KindAdd:
 		err = decodeAdd(new(wire.AddRequest), message)
-	default:
-		panic(command.UnknownKindError(kind))
 	}
 	return write, err
 }
@@ -45,12 +63,17 @@ func (m *Machine) applyPrimitive(c *command.Decoded) error {
 		return ErrUpgradeNotFinalized
 	}
 	switch c.Kind { //nolint:exhaustive // The caller has checked isPrimitiveKind.
+	case command.KindSubmit:
+		return m.applySubmit(c)
+	case command.KindClaim:
+		return m.applyClaim(c)
+	case command.KindComplete:
+		return m.applyComplete(c)
 	case command.KindArrive:
 		return m.applyArrive(c.Request)
-	case command.KindAdd:
+	default:
 		return m.applyAdd(c.Request)
 	}
-	panic(command.UnknownKindError(c.Kind))
 }
 
 // checkIdentifier validates the value of the required field.

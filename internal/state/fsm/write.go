@@ -108,6 +108,9 @@ func (e *executor) executePut(request *wire.PutRequest) {
 		previous = e.transaction.Put(request.Key, request.Value, request.Lease)
 	}
 	e.machine.accountForPut(request, &previous)
+	if previous.Version != 0 && !e.machine.queues.IsEmpty() {
+		e.machine.recordItemOverwrite(&previous)
+	}
 	if previous.Lease != request.Lease {
 		e.machine.indexPlainPut(&previous, request)
 	} else if previous.ContenderState != 0 && request.CreatorID != 0 {

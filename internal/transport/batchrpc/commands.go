@@ -37,8 +37,11 @@ var commands = [KindLimit]*Command{
 	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
 	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
 
-	command.KindArrive: {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
-	command.KindAdd:    {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
+	command.KindSubmit:   {Method: pb.Coordination_Submit_FullMethodName, AddsData: true},
+	command.KindClaim:    {Method: pb.Coordination_Claim_FullMethodName, AddsData: true, IsFenced: true},
+	command.KindComplete: {Method: pb.Coordination_Complete_FullMethodName, IsFenced: true},
+	command.KindArrive:   {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
+	command.KindAdd:      {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
 
 	command.KindJoinLockCall:  {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
 	command.KindUpdateBinding: {Method: bindingpb.Bindings_Update_FullMethodName},

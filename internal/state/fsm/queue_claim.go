@@ -1,0 +1,299 @@
+package fsm
+
+import (
+	"bytes"
+	"cmp"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
+	"quorate/internal/state/command"
+	"quorate/internal/state/coord"
+	"quorate/internal/state/lease"
+	"quorate/internal/state/workqueue"
+	"quorate/internal/wire"
+)
+
+// maxOwnerBytes limits the value of a Claim, which each of its jobs repeats.
+const maxOwnerBytes = 16 << 10
+
+var (
+	errWorkerKeyExists = newFailure(coordinationpb.Failure_REASON_KEY_EXISTS,
+		"the key NAME/<lease ID> exists, but is not this lease's worker from Claim")
+	errItemChanged = newFailure(coordinationpb.Failure_REASON_CONTENDER_LOST,
+		"the claimed item was deleted, or does not have item_revision; release the claim")
+	errFenceFailed = newFailure(coordinationpb.Failure_REASON_FENCE_FAILED,
+		"the key of a fence does not have the fence's token as its create revision")
+	errWorkerValue = newFailure(coordinationpb.Failure_REASON_DEFINITION_MISMATCH,
+		"the value of a worker's key is its job, so Proclaim cannot change it")
+	errOperationKind = status.Error(codes.InvalidArgument, "quorate: an operation of Complete must be a put or a delete")
+	errPutOfClaim    = status.Error(codes.InvalidArgument,
+		"quorate: an operation of Complete must not put the key of the worker or of its item")
+)
+
+func decodeClaim(request *wire.AcquireRequest, message []byte) error {
+	if err := command.DecodeAcquire(request, message); err != nil {
+		return err
+	}
+	return cmp.Or(checkQueueName(request.Name), checkFieldLength("value", request.Value, maxOwnerBytes))
+}
+
+func decodeComplete(request *wire.CompleteRequest, message []byte) error {
+	switch err := request.Decode(message); {
+	case err != nil:
+		return err
+	case len(request.Key) == 0:
+		return command.NewMissingFieldError("key")
+	case request.Lease == 0:
+		return command.NewMissingFieldError("lease")
+	case request.Token <= 0:
+		return command.NewMissingFieldError("token")
+	case request.ItemRevision <= 0:
+		return command.NewMissingFieldError("item_revision")
+	}
+	for index := range request.Txn.Success {
+		if kind := request.Txn.Success[index].Kind; kind != wire.OperationPut && kind != wire.OperationDelete {
+			return errOperationKind
+		}
+	}
+	return request.CheckOperations()
+}
+
+// estimateCompletion validates message, and returns its Write.Cost. Any goroutine may call it.
+func (m *Machine) estimateCompletion(message []byte) (Cost, error) {
+	var request wire.CompleteRequest
+	if err := decodeComplete(&request, message); err != nil {
+		return 0, err
+	}
+	e := estimator{store: m.store}
+	cost := 2*coordinationCost + e.estimateTxn(&request.Txn)
+	if e.view != nil {
+		e.view.Close()
+	}
+	return min(cost, MaxWriteCost) + Cost(e.slotCount/slotsPerCost), e.err
+}
+
+// AddsQueueData reports whether the database quota applies to write, a valid Claim or Complete. It does not apply to
+// the calls that empty a queue: a Claim while that has an item, and a Complete without a put.
+// Any goroutine may call it.
+func (m *Machine) AddsQueueData(write Write) bool {
+	if write.Kind == command.KindComplete {
+		var request wire.CompleteRequest
+		return request.Decode(write.Request) != nil || request.Txn.SummarizeOperations().PutCount > 0
+	}
+	var request wire.AcquireRequest
+	_ = request.Decode(write.Request) // It is valid.
+	start := workqueue.AppendItemKey(nil, request.Name, nil)
+	end := bytes.Clone(start)
+	end[len(end)-1]++
+	// The current revision is always readable.
+	view, _ := m.store.OpenView(0)
+	defer view.Close()
+	return view.Count(start, end) == 0
+}
+
+func (m *Machine) applyClaim(c *command.Decoded) error {
+	var request wire.AcquireRequest
+	if err := decodeClaim(&request, c.Request); err != nil {
+		return err
+	}
+	if !coord.CanUseQueue(m.executor.access, request.Name) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	target, err := m.checkRenewableLease(request.Lease, request.Epoch)
+	if err != nil {
+		return err
+	}
+	put := m.buildWorkerPut(&request)
+	switch existing, record := m.findContender(put.Key); {
+	case existing != nil && existing.Form == coord.FormWorker && existing.Lease == request.Lease:
+		m.appendWorker(put.Key)
+	case record.Version != 0:
+		return cmp.Or(m.checkQueueDefinition(request.Name), errWorkerKeyExists)
+	default:
+		if err := m.claimWithNewWorker(c, &request, target); err != nil {
+			return err
+		}
+	}
+	m.raiseEpoch(target, request.Epoch)
+	m.executor.appendHeader(m.store.GetRevision())
+	return nil
+}
+
+// buildWorkerPut returns the put that creates the waiting worker of request. It is valid until the next call.
+func (m *Machine) buildWorkerPut(request *wire.AcquireRequest) *wire.PutRequest {
+	put := &m.primitives.workerPut
+	key := coord.AppendKey(put.Key[:0], request.Name, request.Lease)
+	*put = wire.PutRequest{Key: key, Value: request.Value, Lease: request.Lease}
+	return put
+}
+
+// claimWithNewWorker follows buildWorkerPut, whose key is absent.
+func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRequest, target *lease.Lease) error {
+	put := &m.primitives.workerPut
+	if err := cmp.Or(m.checkQueueDefinition(request.Name), m.checkWorkerPut(put, target)); err != nil {
+		return err
+	}
+	item, record := m.findClaimableItem(request.Name)
+	if item == nil {
+		if request.IsOnlyIfFree {
+			return nil
+		}
+		// Only a worker that waits is subject to quotas, so that workers can empty a queue that has filled one.
+		if _, err := m.beginCheckedPut(put); err != nil {
+			return err
+		}
+	}
+	m.beginLossRevision(target, m.store.GetRevision())
+	m.createWorker(put, newWorkerOrigin(c, request.ChecksLossRevision), item, &record)
+	return nil
+}
+
+func newWorkerOrigin(c *command.Decoded, checksLoss bool) coord.Origin {
+	return coord.Origin{Form: coord.FormWorker, User: string(c.Name), ChecksLoss: checksLoss}
+}
+
+// checkWorkerPut has the checks of a put that creates a leased key, except for those of quotas and cost.
+func (m *Machine) checkWorkerPut(put *wire.PutRequest, target *lease.Lease) error {
+	m.executor.transaction = m.store.Begin()
+	if !m.canAttachKey(target, put.Key) {
+		return ErrLeaseFull
+	}
+	return cmp.Or(m.checkRestoreDelay(), m.checkTryLock(put))
+}
+
+// createWorker commits put, and adds the worker to the response. It claims item, whose key has record, unless that is nil.
+func (m *Machine) createWorker(put *wire.PutRequest, origin coord.Origin, item *workqueue.Entry, record *kv.KeyValue) {
+	state := kv.ContenderWaiting
+	if item != nil {
+		state = kv.ContenderGranted
+		put.Value = m.encodeJob(item, record, put.Value)
+	}
+	transaction := m.store.Begin()
+	contender := m.putNewContender(transaction, put, origin, state)
+	transaction.Commit()
+	m.totalCost += contenderCost + queueEntryCost + getPutCost(put)
+	put.Value = nil
+	worker := workqueue.NewWorker(workqueue.StateWaiting, contender.Key, contender.Token)
+	if item != nil {
+		m.queues.Replace(contender.GetName(), item, item.NewClaim(worker))
+	} else {
+		m.queues.Insert(contender.GetName(), worker)
+		m.touchName(contender.GetName())
+	}
+	m.appendWorker(contender.Key)
+}
+
+// appendWorker adds the fields contender and job of a ClaimResponse.
+func (m *Machine) appendWorker(key []byte) {
+	e := &m.executor
+	if !e.isResponding {
+		return
+	}
+	record := m.store.GetUncommitted(key)
+	e.response = wire.AppendAcquiredContender(e.response, &record, int64(coord.FormWorker), &wire.AcquireRequest{})
+	if _, isJob := wire.DecodeJob(record.Value); isJob && record.ContenderState != kv.ContenderWaiting {
+		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, record.Value)
+	}
+}
+
+func (m *Machine) applyComplete(c *command.Decoded) error {
+	request := &m.primitives.complete
+	// The request must not keep its entry in memory.
+	defer func() {
+		clear(request.Txn.Compares)
+		clear(request.Txn.Success)
+		request.Key = nil
+	}()
+	if err := decodeComplete(request, c.Request); err != nil {
+		return err
+	}
+	target, worker, err := m.findIntactContender(request)
+	if err != nil {
+		return err
+	}
+	claim, err := m.findIntactClaim(worker, request)
+	if err != nil {
+		return err
+	}
+	// The store's memory of the job stays valid after its deletion.
+	job, _ := wire.DecodeJob(m.store.GetUncommitted(worker.Key).Value)
+	m.executor.transaction = m.store.Begin()
+	if err := m.runCompletionTxn(&request.Txn); err != nil {
+		return err
+	}
+	m.commitCompletion(worker, claim)
+	m.raiseEpoch(target, request.Epoch)
+	if request.ClaimsNext {
+		m.claimNext(c, worker, target, job.Owner)
+	}
+	m.executor.appendHeader(m.store.GetRevision())
+	return nil
+}
+
+// findIntactClaim returns the claim of worker, if request may complete it.
+func (m *Machine) findIntactClaim(worker *coord.Contender, request *wire.CompleteRequest) (*workqueue.Entry, error) {
+	if worker.Form != coord.FormWorker {
+		return nil, newMismatchError("the key %.256q is the contender of a lock, expected a worker", worker.Key)
+	}
+	if worker.State == kv.ContenderWaiting {
+		return nil, errNotGranted
+	}
+	claim := m.queues.FindWorker(worker.GetName(), workqueue.StateClaimed, worker.Token)
+	if claim == nil || claim.IsOverwritten {
+		return nil, errItemChanged
+	}
+	if record, isPresent := m.readItem(claim); !isPresent || record.ModRevision != request.ItemRevision {
+		return nil, errItemChanged
+	}
+	for index := range request.Txn.Success {
+		// A revision has at most one event per key.
+		operation := &request.Txn.Success[index]
+		if operation.Kind == wire.OperationPut &&
+			(bytes.Equal(operation.Put.Key, worker.Key) || string(operation.Put.Key) == claim.ItemKey) {
+			return nil, errPutOfClaim
+		}
+	}
+	return claim, nil
+}
+
+// runCompletionTxn checks the fences and executes the operations in the executor's transaction, which stays open.
+func (m *Machine) runCompletionTxn(request *wire.TxnRequest) (err error) {
+	e := &m.executor
+	if len(request.Compares)+len(request.Success) == 0 {
+		return nil
+	}
+	e.executeSilently(func() { err = e.runTxn(e.transaction, request) })
+	if err == nil && !e.outcomes[0] {
+		return errFenceFailed
+	}
+	return err
+}
+
+// commitCompletion deletes the item of claim and worker, unless an operation has deleted them, and commits.
+func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Entry) {
+	transaction := m.executor.transaction
+	if name, entry := m.queues.FindItem(claim.GetItemKey()); entry != nil {
+		m.queues.Remove(name, entry)
+	}
+	m.deleteKey(transaction, claim.GetItemKey())
+	if contender, _ := m.findContender(worker.Key); contender != nil {
+		m.deleteReleased(transaction, contender)
+	}
+	m.commitWrite(transaction)
+	m.totalCost += operationCost + contenderCost + queueEntryCost
+	m.countQueueEvent(&m.queueCounters.completedCount)
+}
+
+// claimNext repeats the Claim of the completed worker, if it can. Its key has just been deleted, so no quota applies.
+func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target *lease.Lease, owner []byte) {
+	put := m.buildWorkerPut(&wire.AcquireRequest{Name: worker.GetName(), Lease: target.ID, Value: owner})
+	if m.store.GetUncommitted(put.Key).Version != 0 || len(owner) > maxOwnerBytes || m.checkWorkerPut(put, target) != nil {
+		return
+	}
+	item, record := m.findClaimableItem(worker.GetName())
+	m.createWorker(put, newWorkerOrigin(c, worker.ChecksLoss), item, &record)
+}

@@ -1,0 +1,253 @@
+package workqueue
+
+import (
+	"sync/atomic"
+
+	"github.com/google/btree"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	treeDegree = 16
+	// entryBytes is the memory of an entry besides its strings, and queueBytes that of a queue besides its entries.
+	entryBytes = 144
+	queueBytes = 1024
+)
+
+// entrySet holds the entries of one State in one queue. The zero value is empty.
+type entrySet struct {
+	tree      *btree.BTreeG[*Entry]
+	byItemKey map[string]*Entry
+	// peakCount is about the capacity of byItemKey.
+	peakCount int64
+	totals
+}
+
+// totals are sums over entries.
+type totals struct {
+	count     int64
+	byteCount int64
+	hash      uint64
+}
+
+// queue has at least one entry, except during a method of Table.
+type queue struct {
+	name string
+	sets [stateCount]entrySet
+}
+
+// Table holds all work queues.
+type Table struct {
+	queues map[string]*queue
+	// names holds the keys of queues, for ranges.
+	names     *btree.BTreeG[string]
+	freeNodes *btree.FreeListG[*Entry]
+	sweep     sweep
+	hash      uint64
+	// buffer and probe are scratch space.
+	buffer []byte
+	probe  Entry
+
+	entryCounts [stateCount]atomic.Int64
+	byteCount   atomic.Int64
+}
+
+// Status describes one queue, or the sum of all.
+type Status struct {
+	WaitingItemCount   int64
+	ClaimedItemCount   int64
+	WaitingWorkerCount int64
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	t := &Table{freeNodes: btree.NewFreeListG[*Entry](btree.DefaultFreeListSize)}
+	t.clearState()
+	return t
+}
+
+func (t *Table) clearState() {
+	t.queues = map[string]*queue{}
+	t.names = btree.NewOrderedG[string](treeDegree)
+	t.sweep = sweep{}
+	t.hash = 0
+	for state := range t.entryCounts {
+		t.entryCounts[state].Store(0)
+	}
+	t.byteCount.Store(0)
+}
+
+// IsEmpty reports whether the table has no entry.
+func (t *Table) IsEmpty() bool { return len(t.queues) == 0 }
+
+// HasQueue reports whether name has an entry.
+func (t *Table) HasQueue(name []byte) bool { return t.queues[string(name)] != nil }
+
+// Insert adds entry, whose item and position must be absent, to the queue name.
+func (t *Table) Insert(name []byte, entry *Entry) {
+	owner := t.queues[string(name)]
+	if owner == nil {
+		owner = &queue{name: string(name)}
+		t.queues[owner.name] = owner
+		t.names.ReplaceOrInsert(owner.name)
+		t.byteCount.Add(queueBytes)
+	}
+	t.insertEntry(owner, entry)
+}
+
+// Remove deletes entry, which must be present.
+func (t *Table) Remove(name []byte, entry *Entry) {
+	owner := t.queues[string(name)]
+	t.removeEntry(owner, entry)
+	t.removeIfEmpty(owner)
+}
+
+// Replace is Remove and Insert.
+func (t *Table) Replace(name []byte, previous, entry *Entry) {
+	owner := t.queues[string(name)]
+	t.removeEntry(owner, previous)
+	t.insertEntry(owner, entry)
+}
+
+func (t *Table) insertEntry(owner *queue, entry *Entry) {
+	set := &owner.sets[entry.State]
+	if set.tree == nil {
+		set.tree = btree.NewWithFreeListG(treeDegree, isBefore, t.freeNodes)
+	}
+	set.tree.ReplaceOrInsert(entry)
+	if entry.ItemKey != "" {
+		if set.byItemKey == nil {
+			set.byItemKey = map[string]*Entry{}
+		}
+		set.byItemKey[entry.ItemKey] = entry
+	}
+	t.addTotals(owner, entry.State, t.measureEntry(entry), 1)
+}
+
+func (t *Table) removeEntry(owner *queue, entry *Entry) {
+	set := &owner.sets[entry.State]
+	if first, _ := set.tree.Min(); first == entry {
+		// That needs no comparison.
+		set.tree.DeleteMin()
+	} else {
+		set.tree.Delete(entry)
+	}
+	delete(set.byItemKey, entry.ItemKey)
+	t.addTotals(owner, entry.State, t.measureEntry(entry), -1)
+	const maxRetainedMapLength = 1024
+	set.peakCount = max(set.peakCount, set.count)
+	if set.count == 0 && set.peakCount > maxRetainedMapLength {
+		// A map never shrinks.
+		*set = entrySet{}
+	}
+}
+
+func (t *Table) measureEntry(entry *Entry) totals {
+	t.buffer = appendPolicy(appendEntry(t.buffer[:0], entry), entry.Policy)
+	return totals{count: 1, byteCount: entryBytes + int64(len(t.buffer)), hash: xxh3.Hash(t.buffer)}
+}
+
+func (t *Table) addTotals(owner *queue, state State, change totals, sign int64) {
+	set := &owner.sets[state]
+	set.count += sign * change.count
+	set.byteCount += sign * change.byteCount
+	set.hash += uint64(sign) * change.hash
+	t.entryCounts[state].Add(sign * change.count)
+	t.byteCount.Add(sign * change.byteCount)
+	t.hash += uint64(sign) * change.hash
+}
+
+func (t *Table) removeIfEmpty(owner *queue) {
+	for state := range owner.sets {
+		if owner.sets[state].count > 0 {
+			return
+		}
+	}
+	delete(t.queues, owner.name)
+	t.names.Delete(owner.name)
+	t.byteCount.Add(-queueBytes)
+}
+
+// getSet returns nil if name has no entry with state.
+func (t *Table) getSet(name []byte, state State) *entrySet {
+	if owner := t.queues[string(name)]; owner != nil && owner.sets[state].count > 0 {
+		return &owner.sets[state]
+	}
+	return nil
+}
+
+// FindFirst returns the first entry of name with state, or nil.
+func (t *Table) FindFirst(name []byte, state State) (first *Entry) {
+	if set := t.getSet(name, state); set != nil {
+		first, _ = set.tree.Min()
+	}
+	return first
+}
+
+// FindDue returns an entry of name for which apply has work: a preempted worker, an exhausted item,
+// or the first waiting worker if an item is ready. Otherwise it returns nil.
+func (t *Table) FindDue(name []byte) *Entry {
+	owner := t.queues[string(name)]
+	if owner == nil {
+		return nil
+	}
+	for _, state := range [...]State{StatePreempted, StateExhausted, StateWaiting} {
+		if owner.sets[state].count > 0 && (state != StateWaiting || owner.sets[StateReady].count > 0) {
+			first, _ := owner.sets[state].tree.Min()
+			return first
+		}
+	}
+	return nil
+}
+
+// FindWorker returns the entry of name with state and token, or nil.
+func (t *Table) FindWorker(name []byte, state State, token int64) (entry *Entry) {
+	if set := t.getSet(name, state); set != nil {
+		t.probe.Token = token
+		entry, _ = set.tree.Get(&t.probe)
+	}
+	return entry
+}
+
+// FindItem returns the entry of the item with key, or nil, and the name of its queue, which never changes.
+func (t *Table) FindItem(key []byte) (name []byte, entry *Entry) {
+	name, _ = ParseItemKey(key)
+	owner := t.queues[string(name)]
+	if owner == nil {
+		return nil, nil
+	}
+	for _, state := range [...]State{StateClaimed, StateReady, StateExhausted} {
+		if entry := owner.sets[state].byItemKey[string(key)]; entry != nil {
+			return getBytes(owner.name), entry
+		}
+	}
+	return nil, nil
+}
+
+// VisitQueues calls visit for the names from start on, in ascending order, until it returns false.
+func (t *Table) VisitQueues(start string, visit func(name string, status Status) bool) {
+	t.names.AscendGreaterOrEqual(start, func(name string) bool {
+		sets := &t.queues[name].sets
+		return visit(name, buildStatus(func(state State) int64 { return sets[state].count }))
+	})
+}
+
+// GetTotalStatus may be called on any goroutine.
+func (t *Table) GetTotalStatus() Status {
+	return buildStatus(func(state State) int64 { return t.entryCounts[state].Load() })
+}
+
+func buildStatus(getCount func(State) int64) Status {
+	return Status{getCount(StateReady) + getCount(StateExhausted), getCount(StateClaimed), getCount(StateWaiting)}
+}
+
+// GetBytes estimates the memory of the table. It may be called on any goroutine.
+func (t *Table) GetBytes() int64 { return t.byteCount.Load() }
+
+// GetHash returns a hash of the table's content, which is 0 without an entry or a sweep.
+func (t *Table) GetHash() uint64 {
+	if !t.IsSweeping() {
+		return t.hash
+	}
+	return t.hash + xxh3.Hash(t.sweep.appendEncoding(nil))
+}
