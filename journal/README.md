@@ -36,6 +36,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
 | | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
 | | [coordination-state](coordination-state.md) | Granting locks in apply: the index, large deletes, guards and breaks |
+| | [shares-and-groups](shares-and-groups.md) | Semaphores and groups under lazy range deletes |
+| | [lock-any-in-apply](lock-any-in-apply.md) | Finding a free name of a set, and its waiter, without a scan |
 | | [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |

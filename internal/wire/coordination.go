@@ -2,14 +2,34 @@ package wire
 
 import "quorate/internal/kv"
 
-// AcquireRequest is coordinationpb.AcquireRequest.
-type AcquireRequest struct {
-	Name               []byte
+// AcquireOptions has the fields that coordinationpb.AcquireRequest and AcquireAnyRequest have in common.
+type AcquireOptions struct {
 	Value              []byte
 	Lease              int64
 	Epoch              uint64
 	IsOnlyIfFree       bool
 	ChecksLossRevision bool
+}
+
+func (o *AcquireOptions) decodeField(reader *Reader) {
+	switch reader.Tag {
+	case 2<<3 | VarintType:
+		o.Lease = int64(reader.Varint)
+	case 3<<3 | VarintType:
+		o.Epoch = reader.Varint
+	case 4<<3 | BytesType:
+		o.Value = reader.Bytes
+	case 5<<3 | VarintType:
+		o.IsOnlyIfFree = reader.Varint != 0
+	case 6<<3 | VarintType:
+		o.ChecksLossRevision = reader.Varint != 0
+	}
+}
+
+// AcquireRequest is coordinationpb.AcquireRequest.
+type AcquireRequest struct {
+	AcquireOptions
+	Name []byte
 	// Capacity and Weight are the fields of the share, if HasShare is set.
 	HasShare bool
 	Capacity int64
@@ -24,20 +44,12 @@ func (r *AcquireRequest) Decode(message []byte) error {
 		switch reader.Tag {
 		case 1<<3 | BytesType:
 			r.Name = reader.Bytes
-		case 2<<3 | VarintType:
-			r.Lease = int64(reader.Varint)
-		case 3<<3 | VarintType:
-			r.Epoch = reader.Varint
-		case 4<<3 | BytesType:
-			r.Value = reader.Bytes
-		case 5<<3 | VarintType:
-			r.IsOnlyIfFree = reader.Varint != 0
-		case 6<<3 | VarintType:
-			r.ChecksLossRevision = reader.Varint != 0
 		case 7<<3 | BytesType:
 			if err := r.mergeShare(reader.Bytes); err != nil {
 				return err
 			}
+		default:
+			r.decodeField(&reader)
 		}
 	}
 	return reader.GetError()
@@ -64,14 +76,10 @@ const SetIDField = 7
 
 // AcquireAnyRequest is coordinationpb.AcquireAnyRequest. It decodes the names only on demand.
 type AcquireAnyRequest struct {
-	SetID              []byte
-	Value              []byte
-	Lease              int64
-	Epoch              uint64
-	IsOnlyIfFree       bool
-	ChecksLossRevision bool
-	NameCount          int
-	message            []byte
+	AcquireOptions
+	SetID     []byte
+	NameCount int
+	message   []byte
 }
 
 const anyNameTag = 1<<3 | BytesType
@@ -84,18 +92,10 @@ func (r *AcquireAnyRequest) Decode(message []byte) error {
 		switch reader.Tag {
 		case anyNameTag:
 			r.NameCount++
-		case 2<<3 | VarintType:
-			r.Lease = int64(reader.Varint)
-		case 3<<3 | VarintType:
-			r.Epoch = reader.Varint
-		case 4<<3 | BytesType:
-			r.Value = reader.Bytes
-		case 5<<3 | VarintType:
-			r.IsOnlyIfFree = reader.Varint != 0
-		case 6<<3 | VarintType:
-			r.ChecksLossRevision = reader.Varint != 0
 		case SetIDField<<3 | BytesType:
 			r.SetID = reader.Bytes
+		default:
+			r.decodeField(&reader)
 		}
 	}
 	return reader.GetError()

@@ -17,6 +17,7 @@ import (
 var coordinationScenarios = []applyScenario{
 	{"coordination", (*logRecorder).applyCoordinationScenario},
 	{"queues", (*logRecorder).applyQueueScenario},
+	{"shares and groups", (*logRecorder).applyGroupScenario},
 	{"raise to version 5", func(l *logRecorder) {
 		l.machine = fsm.New()
 		l.machine.RaiseVersion(fsm.VersionContenders)
@@ -48,12 +49,7 @@ func (l *logRecorder) applyCoordinationScenario() {
 			r.applyCoordinationCommand()
 		}
 	})
-	const minSuccessCount = 20
-	for kind := command.KindAcquire; kind <= command.KindLeaveLockCalls; kind++ {
-		if count := r.successCounts[kind]; count < minSuccessCount {
-			l.t.Errorf("%d commands of kind %d succeeded, expected at least %d", count, kind, minSuccessCount)
-		}
-	}
+	r.requireSuccesses(command.KindAcquire, command.KindLeaveLockCalls)
 }
 
 func (r *coordinationRecorder) applyCounted(kind command.Kind, request proto.Message) []byte {
@@ -145,5 +141,44 @@ func (r *coordinationRecorder) applyLockCall() {
 	testutil.RequireNoError(r.t, proto.Unmarshal(r.applyCounted(command.KindJoinLockCall, join), &response))
 	if response.Registration != 0 {
 		join.Registration = response.Registration
+	}
+}
+
+// applyGroupScenario mixes shares, AcquireAll and AcquireAny with the other commands and keys of locks.
+func (l *logRecorder) applyGroupScenario() {
+	r := &coordinationRecorder{logRecorder: l, epochs: map[int64]uint64{}, successCounts: map[command.Kind]int{}}
+	l.applyRandomEntries(func() {
+		leaseID := 1 + l.random.Int64N(6)
+		names := [][]byte{l.drawLockName(), l.drawLockName()}
+		share := &coordinationpb.Share{Capacity: 3, Weight: l.random.Int64N(3)}
+		switch epoch := r.drawEpoch(leaseID); l.random.IntN(8) {
+		case 0:
+			r.applyCounted(command.KindAcquire, &coordinationpb.AcquireRequest{
+				Name: names[0], Share: share, Lease: leaseID, Epoch: epoch, ChecksLossRevision: true,
+			})
+		case 1:
+			resources := []*coordinationpb.Resource{{Name: names[0], Share: share}, {Name: names[1]}}
+			r.applyCounted(command.KindAcquireAll, &coordinationpb.AcquireAllRequest{
+				Resources: resources, Lease: leaseID, Epoch: epoch, ChecksLossRevision: true,
+			})
+		case 2:
+			r.applyCounted(command.KindAcquireAny, &coordinationpb.AcquireAnyRequest{
+				Names: names, Lease: leaseID, Epoch: epoch, ChecksLossRevision: true,
+			})
+		case 3, 4:
+			l.applyLockKeyWrite()
+		default:
+			r.applyCoordinationCommand()
+		}
+	})
+	r.requireSuccesses(command.KindAcquireAll, command.KindAcquireAny)
+}
+
+func (r *coordinationRecorder) requireSuccesses(firstKind, lastKind command.Kind) {
+	const minSuccessCount = 20
+	for kind := firstKind; kind <= lastKind; kind++ {
+		if count := r.successCounts[kind]; count < minSuccessCount {
+			r.t.Errorf("%d commands of kind %d succeeded, expected at least %d", count, kind, minSuccessCount)
+		}
 	}
 }

@@ -47,15 +47,22 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 				go s.replyWithHolder(w, header)
 				return
 			}
-			// WaitResponse has the same encoding.
-			encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
-			if _, isJob := wire.DecodeJob(w.grantedValue); isJob {
-				encoded = wire.AppendBytes(encoded, wire.WaitJobField, w.grantedValue)
-			}
-			call.Reply(flushQueue, encoded)
+			call.Reply(flushQueue, encodeWaitResponse(w, header, nil))
 		}
 	}
 	w.beginWaiting(flushQueue, request.Token, 0, nil)
+}
+
+// encodeWaitResponse returns the WaitResponse of w. holder is nil unless w is of AcquireAny.
+func encodeWaitResponse(w *waiter, header *etcdserverpb.ResponseHeader, holder *coordinationpb.Contender) []byte {
+	// WaitResponse has the same encoding.
+	encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
+	if holder != nil {
+		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, &coordinationpb.WaitResponse{Holder: holder})
+	} else if _, isJob := wire.DecodeJob(w.grantedValue); isJob {
+		encoded = wire.AppendBytes(encoded, wire.WaitJobField, w.grantedValue)
+	}
+	return encoded
 }
 
 func newLostError(w *waiter) error {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
@@ -36,10 +35,7 @@ func (s *Service) replyWithHolder(w *waiter, header *etcdserverpb.ResponseHeader
 		w.call.Fail(&flushQueue, err)
 		return
 	}
-	encoded, _ := proto.Marshal(&coordinationpb.WaitResponse{Holder: holder, Header: &coordinationpb.ResponseHeader{
-		ClusterId: header.ClusterId, MemberId: header.MemberId, Revision: header.Revision, RaftTerm: header.RaftTerm,
-	}})
-	w.call.Reply(&flushQueue, encoded)
+	w.call.Reply(&flushQueue, encodeWaitResponse(w, header, holder))
 }
 
 // findGrantedHolder returns the contender that the grant of w has created, or nil if w is not of AcquireAny.

@@ -290,7 +290,8 @@ func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Ent
 
 // claimNext repeats the Claim of the completed worker, if it can. Its key has just been deleted, so no quota applies.
 func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target *lease.Lease, owner []byte) {
-	put := m.buildWorkerPut(&wire.AcquireRequest{Name: worker.GetName(), Lease: target.ID, Value: owner})
+	options := wire.AcquireOptions{Lease: target.ID, Value: owner}
+	put := m.buildWorkerPut(&wire.AcquireRequest{AcquireOptions: options, Name: worker.GetName()})
 	if m.store.GetUncommitted(put.Key).Version != 0 || len(owner) > maxOwnerBytes || m.checkWorkerPut(put, target) != nil {
 		return
 	}
