@@ -1,4 +1,5 @@
-// Package client provides sessions, locks, elections and a cache. It needs Quorate 0.5 or later.
+// Package client provides locks, semaphores, work queues, elections, barriers, counters, sessions and a cache.
+// It needs Quorate 0.5 or later.
 //
 // A Lock's context ends before another holder can start, a call that fails leaves no lock
 // behind, and a Client leaves a server that is slow or has stopped answering in under a second.
@@ -10,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"sync"
 	"time"
@@ -47,6 +49,9 @@ var (
 	ErrHistoryRolledBack = errors.New("the cluster's history was rolled back")
 	// ErrUnsupportedServer means that an endpoint is etcd, or a release of Quorate that lacks the requested call.
 	ErrUnsupportedServer = errors.New("this client needs Quorate 0.5 or later")
+	// ErrDefinitionMismatch means that a name is in use with another capacity or participant count, or as another
+	// primitive.
+	ErrDefinitionMismatch = errors.New("the name is in use with another definition")
 	// ErrNoLeader means that no candidate leads an election.
 	ErrNoLeader = errors.New("the election has no leader")
 	// ErrClosed is the cause of a context that Close or Unlock ended.
@@ -99,9 +104,10 @@ type Client struct {
 	// mutex also guards the mutable state of all sessions and locks. It is never held during a call.
 	mutex sync.Mutex
 	// sessions is nil after Close.
-	sessions map[*Session]struct{}
-	leases   leasePool
-	watcher  contenderWatcher
+	sessions          map[*Session]struct{}
+	leases            leasePool
+	watcher           contenderWatcher
+	generationWatches map[generationID]*generationWatch
 }
 
 // New returns a Client, which connects at its first request. The caller must close it.
@@ -126,12 +132,13 @@ func New(config Config) (*Client, error) {
 		ttlSeconds:   int64((cmp.Or(config.TTL, DefaultTTL)-1)/time.Second) + 1,
 		owner:        cmp.Or(config.Owner, fmt.Sprintf("%s pid %d", hostName, os.Getpid())),
 		sessions:     map[*Session]struct{}{},
-		leases:       leasePool{usageByName: map[string]*slotUsage{}},
+		leases:       leasePool{occupiedSlots: map[string]*big.Int{}},
 		coordination: coordinationpb.NewCoordinationClient(connection),
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.releasesAtExit = config.ReleasesAtExit
 	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
+	c.generationWatches = map[generationID]*generationWatch{}
 	c.suspensionTimeout = config.SuspensionTimeout
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)
 	return c, nil
@@ -140,7 +147,7 @@ func New(config Config) (*Client, error) {
 // BindToCluster returns a context for requests that refer to revisions of the cluster that the client has used so far.
 // They fail with ErrClusterChanged instead of going to another one. A context that is already bound keeps its cluster.
 func (c *Client) BindToCluster(ctx context.Context) context.Context {
-	if ctx.Value(clusterContextKey{}) != nil {
+	if getBoundCluster(ctx) != nil {
 		return ctx
 	}
 	return c.connection.selector.current.Load().cluster.bindContext(ctx)

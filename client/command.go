@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/kv/outcome"
 )
 
 // repeatDelay is the interval between the attempts of a command whose outcome stays unknown.
@@ -41,7 +43,7 @@ func (s *Session) sendCommand(ctx context.Context, send commandFunc) error {
 func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
 	for {
 		var epoch uint64
-		err := s.sendCall(ctx, false, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
+		err := s.client.sendCall(ctx, false, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
 			epoch = s.epoch.Load()
 			return send(ctx, stub, epoch)
 		})
@@ -57,14 +59,30 @@ func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
 
 // sendCall cancels an attempt when the client leaves its link. Other writes finish there, and so do reads that have been
 // restarted, but these calls are small and can be repeated, and a slow link must not keep a lock from its release.
-func (s *Session) sendCall(
+func (c *Client) sendCall(
 	ctx context.Context, isRepeatable bool, send func(context.Context, coordinationpb.CoordinationClient) error,
 ) error {
-	return s.client.connection.sendRequest(ctx, isRepeatable, func(ctx context.Context, l *link) error {
+	return c.connection.sendRequest(ctx, isRepeatable, func(ctx context.Context, l *link) error {
 		ctx, cancel := joinContexts(ctx, l.ctx)
 		defer cancel(nil)
 		return send(ctx, coordinationpb.NewCoordinationClient(l))
 	})
+}
+
+// sendIdempotentCommand is sendCommand for a command without an epoch, of which a late copy changes nothing.
+func (c *Client) sendIdempotentCommand(
+	ctx context.Context, send func(context.Context, coordinationpb.CoordinationClient) error,
+) error {
+	isUnanswered := false
+	err := c.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
+		err := send(ctx, stub)
+		isUnanswered = isUnanswered || err != nil && outcome.Classify(err) != outcome.NotExecuted
+		return err
+	})
+	if err != nil && isUnanswered {
+		return newOutcomeError(cmp.Or(ctx.Err(), err), context.Cause(ctx))
+	}
+	return err
 }
 
 func (s *Session) advanceEpoch(minEpoch uint64) {
@@ -84,7 +102,7 @@ func (s *Session) raiseEpoch(ctx context.Context) error {
 		return nil
 	}
 	var response *coordinationpb.RaiseEpochResponse
-	err := s.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+	err := s.client.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
 		response, err = stub.RaiseEpoch(ctx, request)
 		return err
 	})
@@ -95,16 +113,24 @@ func (s *Session) raiseEpoch(ctx context.Context) error {
 	return err
 }
 
-// findContender returns the lease's contender for name, or nil, and the revision of the read.
-func (s *Session) findContender(ctx context.Context, name string) (*coordinationpb.Contender, int64, error) {
-	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Lease: s.leaseID, OmitValues: true}
+// findContender returns the lease's contender of form for name, or nil, and the revision of the read.
+func (s *Session) findContender(
+	ctx context.Context, name string, form coordinationpb.ContenderForm,
+) (*coordinationpb.Contender, int64, error) {
+	return s.client.findContender(s.cluster.bindContext(ctx), s.leaseID, name, form)
+}
+
+func (c *Client) findContender(
+	ctx context.Context, leaseID int64, name string, form coordinationpb.ContenderForm,
+) (*coordinationpb.Contender, int64, error) {
+	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Lease: leaseID, OmitValues: true}
 	var response *coordinationpb.ListContendersResponse
-	err := s.sendCall(s.cluster.bindContext(ctx), true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+	err := c.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
 		response, err = stub.ListContenders(ctx, request)
 		return err
 	})
 	for _, contender := range response.GetContenders() {
-		if contender.Form == coordinationpb.ContenderForm_CONTENDER_FORM_COORDINATION {
+		if contender.Form == form {
 			return contender, response.Header.GetRevision(), nil
 		}
 	}
@@ -113,4 +139,10 @@ func (s *Session) findContender(ctx context.Context, name string) (*coordination
 
 func hasReason(err error, reason coordinationpb.Failure_Reason) bool {
 	return coordinationpb.GetFailure(err).GetReason() == reason
+}
+
+// isContenderLost reports whether a command did not find its contender intact on its lease.
+func isContenderLost(err error) bool {
+	return hasReason(err, coordinationpb.Failure_REASON_CONTENDER_LOST) ||
+		hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED)
 }

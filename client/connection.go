@@ -122,7 +122,7 @@ func (c *connection) sendRequest(ctx context.Context, isRepeatable bool, send se
 func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send sendFunc) error {
 	ctx, cancel := joinContexts(ctx, c.ctx)
 	defer cancel(nil)
-	boundCluster, _ := ctx.Value(clusterContextKey{}).(*cluster)
+	boundCluster := getBoundCluster(ctx)
 	var lastErr error
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		l := c.selector.current.Load()

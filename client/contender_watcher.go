@@ -10,8 +10,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
+	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
 )
 
@@ -182,7 +185,7 @@ func (w *contenderWatcher) takeRequests(c *cluster) (requests []*etcdserverpb.Wa
 		w.unansweredCreations = append(w.unansweredCreations, id)
 		requests = append(requests, &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 			CreateRequest: &etcdserverpb.WatchCreateRequest{
-				WatchId: id, Key: []byte(watch.lock.Key), StartRevision: watch.lock.verifiedRevision + 1,
+				WatchId: id, Key: []byte(watch.lock.id.key), StartRevision: watch.lock.verifiedRevision + 1,
 			},
 		}})
 	}
@@ -218,11 +221,40 @@ func (w *contenderWatcher) handleResponse(response *etcdserverpb.WatchResponse, 
 func (l *Lock) handleEventLocked(keyValue *mvccpb.KeyValue) {
 	hasLease := keyValue.Lease == l.sharedSession.leaseID || l.ownSession != nil && keyValue.Lease == l.ownSession.leaseID
 	switch {
-	case keyValue.CreateRevision != l.Token:
+	case keyValue.ModRevision <= l.verifiedRevision:
+		// A watch that the lock has taken over also reports its predecessor.
+	case l.isCompleting:
+		l.deferredEvent = keyValue
+	case keyValue.CreateRevision != l.id.token:
 		_ = l.recordDeletionLocked()
 	case !hasLease:
 		_ = l.recordLossLocked(errKeyMoved)
 	default:
-		l.recordStateLocked(wire.FindEventState(keyValue.ProtoReflect().GetUnknown()), keyValue.ModRevision)
+		state := wire.FindEventState(keyValue.ProtoReflect().GetUnknown())
+		if l.state == lockWaiting && state == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
+			l.grant = l.decodeGrant(keyValue)
+		}
+		l.recordStateLocked(state, keyValue.ModRevision)
+	}
+}
+
+func (l *Lock) applyDeferredEventLocked() {
+	if keyValue := l.deferredEvent; keyValue != nil {
+		l.deferredEvent = nil
+		l.handleEventLocked(keyValue)
+	}
+}
+
+// decodeGrant takes the event that has granted the lock's contender. If it returns no details, fetchGrant reads them.
+func (l *Lock) decodeGrant(keyValue *mvccpb.KeyValue) grantDetails {
+	job := &coordinationpb.Job{}
+	switch {
+	case l.form == formAnyWaiter:
+		key := layout.Name(keyValue.Value).FormatKey(keyValue.Lease)
+		return grantDetails{holder: &coordinationpb.Contender{Key: key, Token: keyValue.ModRevision}}
+	case l.form == formWorker && proto.Unmarshal(keyValue.Value, job) == nil:
+		return grantDetails{job: job}
+	default:
+		return grantDetails{}
 	}
 }

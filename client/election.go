@@ -17,7 +17,7 @@ type Leader struct {
 
 // Campaign waits until this candidate leads the election name. An election is a lock whose key holds value, so Unlock resigns.
 func (c *Client) Campaign(ctx context.Context, name, value string) (*Lock, error) {
-	return c.acquireLock(ctx, name, value, true)
+	return c.acquireResources(ctx, []Resource{{Name: name}}, value, true)
 }
 
 // Proclaim replaces the leader's value. It returns ErrLockLost if the lock is broken, and otherwise Commit's errors.
@@ -30,9 +30,7 @@ func (l *Lock) Proclaim(ctx context.Context, value string) error {
 			})
 			return err
 		})
-		isLost := hasReason(err, coordinationpb.Failure_REASON_CONTENDER_LOST) ||
-			hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED)
-		if !isLost || errors.Is(err, ErrOutcomeUnknown) {
+		if !isContenderLost(err) || errors.Is(err, ErrOutcomeUnknown) {
 			return rpctypes.Error(err)
 		}
 		if err := l.recordRejection(s); err != nil {
@@ -50,10 +48,11 @@ func (l *Lock) recordRejection(s *Session) error {
 	if l.session.Load() != s {
 		return nil
 	}
-	return l.recordLossLocked(lossError("the lock was broken, or its key was deleted or has left its lease"))
+	return l.recordLossLocked(errContenderLost)
 }
 
-// GetLeader returns the first candidate of the election name, or ErrNoLeader if there is none or it still waits.
+// GetLeader returns the first candidate of the election name, or ErrNoLeader if there is none, it still waits,
+// or it does not hold the name exclusively.
 func (c *Client) GetLeader(ctx context.Context, name string) (Leader, error) {
 	if name == "" {
 		return Leader{}, errEmptyName
@@ -66,7 +65,8 @@ func (c *Client) GetLeader(ctx context.Context, name string) (Leader, error) {
 			return Leader{}, rpctypes.Error(err)
 		}
 		for _, first := range response.Contenders {
-			if first.State == coordinationpb.ContenderState_CONTENDER_STATE_WAITING {
+			isExclusive := first.Share == nil && first.Form != formWorker
+			if !isExclusive || first.State == coordinationpb.ContenderState_CONTENDER_STATE_WAITING {
 				return Leader{}, ErrNoLeader
 			}
 			if first.Form != coordinationpb.ContenderForm_CONTENDER_FORM_TRY_LOCK {

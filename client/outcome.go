@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -25,6 +26,17 @@ func newOutcomeError(err, cause error) error {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return fmt.Errorf("%w: %w: %s", ErrOutcomeUnknown, err, cause.Error())
+}
+
+// convertFailure returns the error of a call of the Coordination service as callers match it. err may be nil.
+func convertFailure(err error) error {
+	if hasReason(err, coordinationpb.Failure_REASON_DEFINITION_MISMATCH) {
+		return fmt.Errorf("%w: %w", ErrDefinitionMismatch, err)
+	}
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	return rpctypes.Error(err)
 }
 
 // hasStatus reports whether err has the code and the whole message of one of expected.
@@ -48,7 +60,7 @@ func isDefinite(err error) bool {
 
 func isRepeatable(request any) bool {
 	switch request := request.(type) {
-	case *etcdserverpb.RangeRequest, *coordinationpb.ListContendersRequest:
+	case *etcdserverpb.RangeRequest, *coordinationpb.ListContendersRequest, *coordinationpb.ListQueuesRequest:
 		return true
 	case *etcdserverpb.LeaseGrantRequest:
 		// The lease of an unanswered attempt has no keys, and expires.

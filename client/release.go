@@ -13,6 +13,9 @@ import (
 	"quorate/api/coordinationpb"
 )
 
+// keysPerRead keeps a read of many keys within the 128 operations of a transaction.
+const keysPerRead = 32
+
 // Unlock ends the context and releases the lock, so call it only when the work has stopped. After an error, the
 // client keeps trying, and the lock ends with its lease at the latest. Further calls return the same result.
 func (l *Lock) Unlock() error {
@@ -30,7 +33,7 @@ func (l *Lock) releaseLock(cause error, timeout time.Duration) error {
 	case <-l.released:
 		return l.releaseErr
 	case <-time.After(timeout):
-		return fmt.Errorf("release %q: %w", l.Key, context.DeadlineExceeded)
+		return fmt.Errorf("release %q: %w", l.id.key, context.DeadlineExceeded)
 	}
 }
 
@@ -48,12 +51,12 @@ func (l *Lock) startReleaseLocked() {
 }
 
 func (l *Lock) runRelease() {
-	// This waits for a transfer, and no further one can start. GetLease must not wait for the release, which lasts as
-	// long as an outage.
+	// This waits for a transfer or a completion, and no further one can start. GetLease must not wait for the release,
+	// which lasts as long as an outage.
 	l.transferMutex.Lock()
 	c := l.client
 	c.mutex.Lock()
-	mayHaveKey := !l.isKeyDeleted && (l.Token != 0 || l.isAcquireUnanswered)
+	mayHaveKey := l.hasUnknownContender || l.id.token != 0 && !l.isKeyGone
 	c.mutex.Unlock()
 	l.transferMutex.Unlock()
 	// After a transfer without an answer, the key can have either lease.
@@ -91,22 +94,39 @@ func (l *Lock) releaseContender() error {
 
 func (l *Lock) sendRelease(ctx context.Context) error {
 	s := l.sharedSession
-	token := l.Token
-	if token == 0 {
+	token := l.id.token
+	if l.hasUnknownContender {
 		if err := s.raiseEpoch(ctx); err != nil {
 			return err
 		}
-		contender, _, err := s.findContender(ctx, l.Name)
-		if contender == nil {
+		var err error
+		if token, err = l.findOwnToken(ctx); token == 0 {
 			return err
 		}
-		token = contender.Token
 	}
+	isUnused := l.form == formWorker && (l.period.Load() == nil || token != l.id.token)
 	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
-		request := &coordinationpb.ReleaseRequest{Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: token}
-		_, err := stub.Release(ctx, request)
+		_, err := stub.Release(ctx, &coordinationpb.ReleaseRequest{
+			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: token, IsUnused: isUnused,
+		})
 		return err
 	})
+}
+
+// findOwnToken returns the token of the contender that the lock's commands have created, or 0. The lease can instead
+// have a key of that name from a LockAny call, which is in a group of two and has a token of its own.
+func (l *Lock) findOwnToken(ctx context.Context) (int64, error) {
+	s := l.sharedSession
+	first, _, err := s.findContender(ctx, l.names[0], l.form)
+	switch {
+	case first == nil || l.form == formLock && max(int(first.GroupSize), 1) != len(l.names):
+		return 0, err
+	case len(l.names) == 2:
+		if second, _, err := s.findContender(ctx, l.names[1], l.form); second.GetToken() != first.Token {
+			return 0, err
+		}
+	}
+	return first.Token, nil
 }
 
 // retireIfUnused keeps new locks off the lease, and reports whether all its locks are being released.
@@ -125,10 +145,10 @@ func (s *Session) retireIfUnused() (isUnused bool) {
 // deletePermanentKeys follows the end of the lease of locks. A put without a lease has made a key permanent if it
 // still exists without one.
 func (c *Client) deletePermanentKeys(ctx context.Context, locks []*Lock) error {
-	for chunk := range slices.Chunk(locks, namesPerRead) {
+	for chunk := range slices.Chunk(locks, keysPerRead) {
 		var reads []clientv3.Op
 		for _, l := range chunk {
-			reads = append(reads, clientv3.OpGet(l.Key))
+			reads = append(reads, clientv3.OpGet(l.id.key))
 		}
 		response, err := c.Txn(ctx).Then(reads...).Commit()
 		if err != nil {
@@ -136,7 +156,7 @@ func (c *Client) deletePermanentKeys(ctx context.Context, locks []*Lock) error {
 		}
 		for index, l := range chunk {
 			key := getKeyValue(response.Responses[index])
-			if key.GetCreateRevision() != l.Token || key.GetLease() != 0 {
+			if key.GetCreateRevision() != l.id.token || key.GetLease() != 0 {
 				continue
 			}
 			if err := c.connection.sendRequest(ctx, true, l.sendPermanentKeyDeletion); err != nil {
@@ -148,8 +168,8 @@ func (c *Client) deletePermanentKeys(ctx context.Context, locks []*Lock) error {
 }
 
 func (l *Lock) sendPermanentKeyDeletion(ctx context.Context, server *link) error {
-	isPermanent := clientv3.Compare(clientv3.LeaseValue(l.Key), "=", clientv3.NoLease)
+	isPermanent := clientv3.Compare(clientv3.LeaseValue(l.id.key), "=", clientv3.NoLease)
 	kv := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(server), nil)
-	_, err := kv.Txn(ctx).If(l.compareToken(), isPermanent).Then(clientv3.OpDelete(l.Key)).Commit()
+	_, err := kv.Txn(ctx).If(l.id.compareToken(), isPermanent).Then(clientv3.OpDelete(l.id.key)).Commit()
 	return err
 }

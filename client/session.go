@@ -75,10 +75,10 @@ type Session struct {
 
 	// The client's mutex guards the remaining fields.
 	state leaseState
-	// locks are those that have a key with this lease, or may get one. keyBytes is the size of those keys.
-	locks        map[*Lock]struct{}
-	keyBytes     int
-	verification verificationState
+	// locks are those that have a key with this lease, or may get one. keyCount and keyBytes sum up those keys.
+	locks              map[*Lock]struct{}
+	keyCount, keyBytes int
+	verification       verificationState
 	// isRenewalRejected refers to the last answer. A rejection is no outage, so nothing waits for its end.
 	isRenewalRejected bool
 }
@@ -266,7 +266,7 @@ func (s *Session) releaseKeys(ctx context.Context) error {
 	}
 	c.mutex.Lock()
 	locks := slices.DeleteFunc(slices.Collect(maps.Keys(s.locks)), func(l *Lock) bool {
-		return l.Token == 0 || l.isKeyDeleted || l.session.Load() != s
+		return l.id.token == 0 || l.isKeyGone || l.session.Load() != s
 	})
 	c.mutex.Unlock()
 	return c.deletePermanentKeys(ctx, locks)

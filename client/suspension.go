@@ -103,7 +103,7 @@ func (s *Session) outlastsOutageLocked() bool {
 	}
 	for l := range s.locks {
 		usesLease := l.session.Load() == s || l.ownSession == s
-		if usesLease && l.Token != 0 && l.ctx.Err() == nil && (l.state < lockHeld || l.isSuspendable) {
+		if usesLease && l.id.token != 0 && l.ctx.Err() == nil && (l.state < lockHeld || l.isSuspendable) {
 			return true
 		}
 	}

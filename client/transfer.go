@@ -64,7 +64,7 @@ func (l *Lock) moveToNewLease() error {
 	own.locks[l] = struct{}{}
 	l.confirmedTime.Store(min(l.confirmedTime.Load(), own.renewalSendTime.Load()))
 	c.mutex.Unlock()
-	revision, err := l.sendTransfer(own)
+	revision, err := l.sendTransfer(l.ctx, l.sharedSession, own.leaseID)
 	if err != nil {
 		return err
 	}
@@ -79,12 +79,11 @@ func (l *Lock) moveToNewLease() error {
 	return nil
 }
 
-// sendTransfer returns a revision at which the key was intact and had the lease of own.
-func (l *Lock) sendTransfer(own *Session) (revision int64, err error) {
-	s := l.sharedSession
-	err = s.sendCommand(l.ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+// sendTransfer returns a revision at which the key was intact and had the lease newLeaseID instead of that of s.
+func (l *Lock) sendTransfer(ctx context.Context, s *Session, newLeaseID int64) (revision int64, err error) {
+	err = s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
-			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, NewLease: own.leaseID,
+			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: l.id.token, NewLease: newLeaseID,
 		})
 		revision = response.GetHeader().GetRevision()
 		return err
@@ -93,8 +92,8 @@ func (l *Lock) sendTransfer(own *Session) (revision int64, err error) {
 		return revision, err
 	}
 	// A repetition fails if the unanswered attempt has moved the key.
-	contender, revision, _ := own.findContender(l.ctx, l.Name)
-	if contender.GetToken() == l.Token && contender.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
+	contender, revision, _ := l.client.findContender(s.cluster.bindContext(ctx), newLeaseID, l.names[0], l.form)
+	if contender.GetToken() == l.id.token && contender.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
 		return revision, nil
 	}
 	return 0, err

@@ -27,15 +27,17 @@ func (e lossError) Error() string { return string(e) }
 func (lossError) Unwrap() error { return ErrLockLost }
 
 const (
-	errLockBroken lossError = "the lock was broken"
-	errKeyMoved   lossError = "the lock key was written with another lease or none"
-	errKeyMissing lossError = "the lock key was deleted or has left its lease"
+	errLockBroken    lossError = "the lock was broken"
+	errKeyMoved      lossError = "the lock key was written with another lease or none"
+	errKeyMissing    lossError = "the lock key was deleted or has left its lease"
+	errContenderLost lossError = "the lock was broken, or its key was deleted or has left its lease"
 )
 
 // isFollowedLocked reports whether the lock is intact as far as the client knows, and has a key with the lease of s.
-// During a transfer, neither lease can tell that.
+// During a transfer, neither lease can tell that. During a completion, a missing key is no loss.
 func (l *Lock) isFollowedLocked(s *Session) bool {
-	return l.Token != 0 && l.session.Load() == s && (l.ownSession == nil || l.ownSession == s) && l.ctx.Err() == nil
+	hasLease := l.session.Load() == s && (l.ownSession == nil || l.ownSession == s)
+	return l.id.token != 0 && hasLease && !l.isCompleting && l.ctx.Err() == nil
 }
 
 // extendLocksLocked applies a renewal to the locks that were intact at its lossRevision, and verifies the others.
@@ -82,7 +84,7 @@ func (l *Lock) recordStateLocked(state coordinationpb.ContenderState, revision i
 func (l *Lock) recordLossLocked(cause error) error {
 	// A paused process may learn that its key is gone before its timer reports why.
 	l.checkDeadlineLocked()
-	err := fmt.Errorf("%q: %w", l.Key, cause)
+	err := fmt.Errorf("%q: %w", l.id.key, cause)
 	l.endLockLocked(err)
 	return err
 }
@@ -90,7 +92,7 @@ func (l *Lock) recordLossLocked(cause error) error {
 // recordDeletionLocked ends a lock that no longer excludes others, and so releases its lease at once.
 func (l *Lock) recordDeletionLocked() error {
 	err := l.recordLossLocked(ErrLockLost)
-	l.isKeyDeleted = true
+	l.isKeyGone = true
 	if l.state == lockHeld {
 		l.startReleaseLocked()
 	}
@@ -182,7 +184,7 @@ func (l *Lock) applyListingLocked(
 	if !l.isFollowedLocked(s) {
 		return
 	}
-	contender, isListed := listed[contenderID{key: l.Key, token: l.Token}]
+	contender, isListed := listed[l.id]
 	switch {
 	case err != nil:
 		// A holder ends at its deadline. A waiter or a suspended holder has none, and would wait for ever.

@@ -74,6 +74,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [coordination-throughput](coordination-throughput.md) | Where the CPU of a grant goes with 8,000 locks, in replicas and proxies |
 | | [lock-handover](lock-handover.md) | The hops of one lock's handover, and five variants that gained nothing |
 | | [go-package-on-coordination](go-package-on-coordination.md) | Shared leases, epochs and the renewals' own connection in package `client` |
+| | [go-primitives](go-primitives.md) | Queues, semaphores and groups on the lifecycle of a lock in package `client` |
+| | [suspension](suspension.md) | A lock that pauses during an outage, in Go and in `quorate lock` |
 | | [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
 | | [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |

@@ -23,7 +23,7 @@ func newLockCommand() *cobra.Command {
 			"COMMAND gets QUORATE_FENCING_TOKEN, QUORATE_LOCK_KEY and QUORATE_LOCK_LEASE, so a `quorate put`\n" +
 			"or `quorate del` inside it writes only while the lock is held. If the lease cannot be renewed,\n" +
 			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n" +
-			"With --suspend they get SIGSTOP at 70% instead, and then SIGCONT if the lock is confirmed or SIGKILL if it is lost.\n\n" +
+			"With --suspend they get SIGSTOP at 70% instead, and SIGCONT if the lock is confirmed, else SIGKILL.\n\n" +
 			"With --break and no COMMAND, tell the holder with that fencing token to stop. The next holder starts\n" +
 			"when it has released the lock, or one TTL later. The replica logs it.",
 		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock jobs/nightly --break 412",

@@ -146,7 +146,8 @@ func (o *holderOptions) confirmTenure(signalCtx context.Context, holder *client.
 	})
 }
 
-// runWhileHeld calls step, and with --suspend again after an outage. If that fails and the lock has ended, it returns why.
+// runWhileHeld calls step, and with --suspend again after an outage. If that fails and the lock has ended, it returns
+// why.
 func (o *holderOptions) runWhileHeld(ctx context.Context, holder *client.Lock, step func(context.Context) error) error {
 	if o.isSuspendable {
 		return holder.RunSuspendable(ctx, step)

@@ -177,7 +177,8 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 	}
 }
 
-// terminateIfDue sends SIGTERM once, and returns the time for SIGKILL. A suspended command is killed without being continued.
+// terminateIfDue sends SIGTERM once, and returns the time for SIGKILL. A suspended command is killed without being
+// continued.
 func (g *guard) terminateIfDue(schedule guardSchedule, now time.Duration, hasExited bool) (killTime time.Duration) {
 	killTime = schedule.KillTime
 	if g.suspension.isActive {

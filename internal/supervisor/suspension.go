@@ -25,7 +25,9 @@ type suspension struct {
 
 // applySchedule stops or continues the command. It returns false if the command is subject to SIGTERM and SIGKILL.
 // isRunning is false once the command has exited or has been told to.
-func (s *suspension) applySchedule(schedule guardSchedule, isRunning bool, descendants *descendantSet) (isSuspendable bool) {
+func (s *suspension) applySchedule(
+	schedule guardSchedule, isRunning bool, descendants *descendantSet,
+) (isSuspendable bool) {
 	isSuspended := schedule.isSuspended()
 	if !s.isActive && (isSuspended && isRunning || schedule.StopCount > s.stopCount) {
 		s.isActive = true

@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -92,7 +91,9 @@ func TestSuspendedLocksAndWaitersOutlastOutage(t *testing.T) {
 // newDisconnectableFixture returns a fixture whose store gets no watch event, and no other response after disconnect.
 func newDisconnectableFixture(t *testing.T, config client.Config) (f libraryFixture, disconnect, reconnect func()) {
 	f = newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
-	relayAddress := startRelay(t, f.stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+	relayAddress := startRelay(t, f.stock, func(
+		method string, stream grpc.ServerStream, forwardCall forwardFunc,
+	) error {
 		if method == etcdserverpb.Watch_Watch_FullMethodName {
 			<-stream.Context().Done()
 			return nil
@@ -109,10 +110,7 @@ func newDisconnectableFixture(t *testing.T, config client.Config) (f libraryFixt
 func TestSuspendedLockDoesNotResumeAfterLoss(t *testing.T) {
 	t.Parallel()
 	losses := map[string]func(libraryFixture, *client.Lock){
-		"Break": func(f libraryFixture, lock *client.Lock) {
-			request := &coordinationpb.BreakRequest{Name: []byte(lock.Name), Token: lock.Token}
-			testutil.RequireResult(coordinationpb.NewCoordinationClient(f.stock.ActiveConnection()).Break(f.ctx, request))(f.t)
-		},
+		"Break": func(f libraryFixture, lock *client.Lock) { f.breakLock(lock.Name, lock.Token) },
 		"Deletion": func(f libraryFixture, lock *client.Lock) {
 			testutil.RequireResult(f.stock.Delete(f.ctx, lock.Key))(f.t)
 		},

@@ -95,23 +95,18 @@ func (f libraryFixture) waitForCause(ctx context.Context, expected error) {
 
 func TestLibrary(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{})
-	for service, endpoints := range map[string][]string{"Replicas": c.GetEndpoints(), "Proxy": {c.StartProxy().ClientAddress}} {
-		for name, test := range map[string]func(*testing.T, libraryFixture){
-			"LosesNoIncrement":         testLibraryLosesNoIncrement,
-			"ExcludesStockMutex":       testLibraryExcludesStockMutex,
-			"ExcludesTryLock":          testLibraryExcludesTryLock,
-			"IgnoresOtherKeys":         testLibraryIgnoresOtherKeys,
-			"LeavesNoKeyAfterTimeout":  testLibraryLeavesNoKeyAfterTimeout,
-			"FencesDeletedHolder":      testLibraryFencesDeletedHolder,
-			"TakesEachFreeLockOnce":    testLibraryTakesEachFreeLockOnce,
-			"ElectsLeaders":            testLibraryElectsLeaders,
-			"DeletesKeysOfEndedLeases": testLibraryDeletesKeysOfEndedLeases,
-			"CacheFollowsChanges":      testLibraryCacheFollowsChanges,
-		} {
-			t.Run(name+"On"+service, func(t *testing.T) { test(t, newLibraryFixture(t, endpoints...)) })
-		}
-	}
+	runOnEachRoute(t, map[string]func(*testing.T, libraryFixture){
+		"LosesNoIncrement":         testLibraryLosesNoIncrement,
+		"ExcludesStockMutex":       testLibraryExcludesStockMutex,
+		"ExcludesTryLock":          testLibraryExcludesTryLock,
+		"IgnoresOtherKeys":         testLibraryIgnoresOtherKeys,
+		"LeavesNoKeyAfterTimeout":  testLibraryLeavesNoKeyAfterTimeout,
+		"FencesDeletedHolder":      testLibraryFencesDeletedHolder,
+		"TakesEachFreeLockOnce":    testLibraryTakesEachFreeLockOnce,
+		"ElectsLeaders":            testLibraryElectsLeaders,
+		"DeletesKeysOfEndedLeases": testLibraryDeletesKeysOfEndedLeases,
+		"CacheFollowsChanges":      testLibraryCacheFollowsChanges,
+	})
 }
 
 func testLibraryLosesNoIncrement(t *testing.T, f libraryFixture) {

@@ -27,7 +27,8 @@ type suspendableJob struct {
 func startSuspendableJob(t *testing.T, flags ...string) suspendableJob {
 	j := suspendableJob{t: t, cluster: cluster.Start(t, cluster.Options{ReplicaCount: 1})}
 	j.outputPath = t.TempDir() + "/output"
-	const loop = `trap 'echo >> "$0"' TERM CONT HUP; until [ -e "$0.done" ]; do echo >> "$0"; sleep 0.02; done 2>/dev/null`
+	const loop = `trap 'echo >> "$0"' TERM CONT HUP
+		until [ -e "$0.done" ]; do echo >> "$0"; sleep 0.02; done 2>/dev/null`
 	script := `echo > "$0"; setsid sh -c "$1" "$0" & echo $PPID $$ $! started; ` + loop + "; wait"
 	arguments := slices.Concat([]string{"lock", "job", "--ttl", "5s", "--suspend"}, flags,
 		[]string{"--", "sh", "-c", script, j.outputPath, loop})
@@ -96,7 +97,9 @@ func TestSuspendedCommandIsKilledWithoutContinuing(t *testing.T) {
 	t.Parallel()
 	for name, endJob := range map[string]func(suspendableJob){
 		"KilledLockCommand": func(j suspendableJob) { j.holder.Kill() },
-		"KilledGuard":       func(j suspendableJob) { testutil.RequireNoError(j.t, syscall.Kill(j.guardID, syscall.SIGKILL)) },
+		"KilledGuard": func(j suspendableJob) {
+			testutil.RequireNoError(j.t, syscall.Kill(j.guardID, syscall.SIGKILL))
+		},
 		"Signal": func(j suspendableJob) {
 			j.holder.SendSignal(syscall.SIGTERM)
 			expectExit(j.t, j.holder, 76, `.*lock lost, command stopped.*`)
@@ -110,7 +113,9 @@ func TestSuspendedCommandIsKilledWithoutContinuing(t *testing.T) {
 			j.cluster.Replicas[0].Kill()
 			outputSize := j.waitUntilStopped()
 			endJob(j)
-			testutil.WaitUntil(t, "the command has ended", func() bool { return !slices.ContainsFunc(j.workerIDs, isProcessAlive) })
+			testutil.WaitUntil(t, "the command has ended", func() bool {
+				return !slices.ContainsFunc(j.workerIDs, isProcessAlive)
+			})
 			j.requireOutputSize(outputSize)
 		})
 	}
@@ -135,5 +140,6 @@ func TestLockCommandRefusesInvalidSuspensionFlags(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	expectExit(t, startCommand(t, c, "lock", "job", "--suspend-timeout", "1s", "--", "true"), 1, ".*needs --suspend")
-	expectExit(t, startCommand(t, c, "lock", "job", "--suspend", "--suspend-timeout", "-1s", "--", "true"), 1, ".*is -1s.*")
+	expectExit(t, startCommand(t, c, "lock", "job", "--suspend", "--suspend-timeout", "-1s", "--", "true"), 1,
+		".*is -1s.*")
 }

@@ -1,0 +1,284 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"quorate/api/coordinationpb"
+)
+
+// ErrFenceFailed means that a lock of CompleteFenced is no longer held. Nothing was written, and the job is still
+// claimed.
+var ErrFenceFailed = errors.New("a lock that fences the completion is no longer held")
+
+var errAlreadyCompleted = errors.New("the job is already completed")
+
+// Job is a claimed item. The claim is a Lock: work under its Context, and use Commit for checkpoints. Its Token grows
+// from each claim of the item to the next. If the claim ends without Complete, the item returns to the queue.
+type Job struct {
+	*Lock
+	Item
+	// Attempt is 1 for the item's first claim.
+	Attempt int32
+
+	// workerCtx is that of the Work call that runs the job, or nil. Until it ends, a completion also claims the next
+	// job.
+	workerCtx context.Context
+	// isCompletionRequested keeps Work from completing a job without the operations that its handler could not apply.
+	isCompletionRequested atomic.Bool
+	// The lock's transferMutex guards the remaining fields. nextClaim is nil, or is the contender that a completion has
+	// created.
+	nextClaim   *Lock
+	isCompleted bool
+	// unansweredErr is that of a completion whose outcome is not resolved yet.
+	unansweredErr error
+}
+
+func newJob(claim *Lock) *Job {
+	item := claim.grant.job.GetItem()
+	return &Job{
+		Lock:    claim,
+		Item:    Item{ID: string(item.GetId()), Value: string(item.GetValue()), Priority: item.GetPriority()},
+		Attempt: claim.grant.job.GetAttempt(),
+	}
+}
+
+// Release returns the item to the queue, which counts as an attempt. It does nothing after Complete, so it can be
+// deferred.
+func (j *Job) Release() error { return j.Unlock() }
+
+// Complete deletes the item and applies operations, which are puts and deletions, in one revision: exactly once for
+// each item. It then ends the job's context. After ErrLockLost, the claim had ended and nothing was written.
+// It resolves a lost response by itself. After ErrOutcomeUnknown, either all of it has happened, or the item runs
+// again.
+func (j *Job) Complete(ctx context.Context, operations ...clientv3.Op) error {
+	return j.CompleteFenced(ctx, nil, operations...)
+}
+
+// CompleteFenced is Complete that applies only while all of locks are held too, and otherwise returns ErrFenceFailed.
+func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...clientv3.Op) error {
+	j.isCompletionRequested.Store(true)
+	request := &coordinationpb.CompleteRequest{
+		Key: []byte(j.id.key), Token: j.id.token, ItemRevision: j.grant.job.GetItemRevision(),
+	}
+	for _, lock := range locks {
+		if lock.sharedSession.cluster.id.Load() != j.sharedSession.cluster.id.Load() {
+			return fmt.Errorf("%w: %q belongs to another cluster", ErrFenceFailed, lock.Name)
+		}
+		for _, key := range lock.Keys {
+			request.Fences = append(request.Fences, &coordinationpb.Fence{Key: []byte(key), Token: lock.Token})
+		}
+	}
+	var err error
+	if request.Operations, err = convertOperations(operations); err != nil {
+		return err
+	}
+	if err := j.runCompletion(ctx, request); err != nil {
+		return err
+	}
+	// This only frees the client's state, and a lease of the job's own, which otherwise expires.
+	_ = j.Unlock()
+	return nil
+}
+
+// runCompletion excludes the client's own Release and Transfer, which resolveCompletion could not tell from a
+// completion.
+func (j *Job) runCompletion(ctx context.Context, request *coordinationpb.CompleteRequest) error {
+	j.transferMutex.Lock()
+	defer j.transferMutex.Unlock()
+	if j.isCompleted {
+		return errAlreadyCompleted
+	}
+	if err := j.startCompletion(request); err != nil {
+		return err
+	}
+	s := j.session.Load()
+	// The new contender's state is known at a time after this renewal.
+	renewalSendTime := s.renewalSendTime.Load()
+	response, err := j.sendCompletion(s.cluster.bindContext(ctx), s, request)
+	j.client.mutex.Lock()
+	defer j.client.mutex.Unlock()
+	j.isCompleting = false
+	if err != nil {
+		return j.recordCompletionErrorLocked(err)
+	}
+	j.isCompleted = true
+	j.isKeyGone = true
+	j.cancel(ErrClosed)
+	if response.GetContender() == nil {
+		return nil
+	}
+	if j.state != lockHeld || s.ctx.Err() != nil {
+		j.hasUnknownContender = true
+		return nil
+	}
+	j.nextClaim = j.replaceClaimLocked(newWorkerEnrollment(response), renewalSendTime)
+	return nil
+}
+
+func (j *Job) startCompletion(request *coordinationpb.CompleteRequest) error {
+	j.client.mutex.Lock()
+	defer j.client.mutex.Unlock()
+	if j.state != lockHeld && j.unansweredErr != nil {
+		return j.unansweredErr
+	}
+	if j.state != lockHeld {
+		return context.Cause(j.ctx)
+	}
+	j.isCompleting = true
+	isLeaseUsable := j.ownSession == nil && j.sharedSession.state == leaseShared
+	request.ClaimNext = isLeaseUsable && j.workerCtx != nil && j.workerCtx.Err() == nil
+	return nil
+}
+
+// sendCompletion returns no response for a completion that it has proved without one.
+func (j *Job) sendCompletion(
+	ctx context.Context, s *Session, request *coordinationpb.CompleteRequest,
+) (response *coordinationpb.CompleteResponse, err error) {
+	request.Lease = s.leaseID
+	for delay := time.Duration(0); ; delay = repeatDelay {
+		if unansweredErr := j.unansweredErr; unansweredErr != nil {
+			isCompleted, err := j.resolveCompletion(ctx, s)
+			if err != nil {
+				return nil, newOutcomeError(cmp.Or(ctx.Err(), unansweredErr), err)
+			}
+			j.unansweredErr = nil
+			if isCompleted {
+				return nil, nil
+			}
+			if delay > 0 && !isTransient(unansweredErr) {
+				return nil, unansweredErr
+			}
+			sleepUnlessDone(ctx, delay)
+		}
+		err = s.sendInEpoch(ctx, func(
+			ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64,
+		) (err error) {
+			request.Epoch = epoch
+			response, err = stub.Complete(ctx, request)
+			return err
+		})
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			return response, err
+		}
+		j.unansweredErr = err
+		j.client.mutex.Lock()
+		j.hasUnknownContender = j.hasUnknownContender || request.ClaimNext
+		j.client.mutex.Unlock()
+	}
+}
+
+// resolveCompletion makes the unanswered completion final, and tells whether it was applied. It fails if the claim is
+// gone and the lease has lost a contender, which may have been this one.
+func (j *Job) resolveCompletion(ctx context.Context, s *Session) (isCompleted bool, err error) {
+	if err := s.raiseEpoch(ctx); err != nil {
+		return false, err
+	}
+	worker, _, err := s.findContender(ctx, j.names[0], formWorker)
+	if err != nil || worker != nil {
+		// Only the completion can have given the lease a later worker.
+		return worker != nil && worker.Token != j.id.token, err
+	}
+	var renewal *coordinationpb.RenewResponse
+	err = j.client.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+		renewal, err = stub.Renew(ctx, &coordinationpb.RenewRequest{Lease: s.leaseID})
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	j.client.mutex.Lock()
+	defer j.client.mutex.Unlock()
+	if renewal.TtlSeconds <= 0 || renewal.LossRevision == 0 || renewal.LossRevision > j.verifiedRevision {
+		return false, errors.New("the claim has ended, by its completion or by its loss")
+	}
+	return true, nil
+}
+
+func (j *Job) recordCompletionErrorLocked(err error) error {
+	j.applyDeferredEventLocked()
+	j.client.watcher.resumeWatchLocked(j.Lock)
+	switch {
+	case errors.Is(err, ErrOutcomeUnknown):
+		return err
+	case hasReason(err, coordinationpb.Failure_REASON_FENCE_FAILED):
+		return fmt.Errorf("%w: %w", ErrFenceFailed, err)
+	case isContenderLost(err):
+		return j.recordLossLocked(lossError("the claim was broken or has ended, or its item was changed"))
+	default:
+		return convertFailure(err)
+	}
+}
+
+// replaceClaimLocked returns the contender that the completion of l has created with the same key. It takes over the
+// lease and the watch of l, which is thereby released.
+func (l *Lock) replaceClaimLocked(response enrollment, renewalSendTime int64) *Lock {
+	c := l.client
+	next := c.allocateLock(l.names, l.form)
+	next.slot = l.slot
+	next.isLoginSkipped = l.isLoginSkipped
+	next.attachLocked(l.sharedSession, l.Keys)
+	next.confirmedTime.Store(renewalSendTime)
+	next.recordEnrollmentLocked(response)
+	if watch := c.watcher.watches[l.watchID]; watch != nil {
+		watch.lock = next
+		next.watchID = l.watchID
+		next.deferredEvent = l.deferredEvent
+		next.applyDeferredEventLocked()
+	} else {
+		next.scheduleWatchLocked()
+	}
+	if l.watchTimer != nil {
+		l.watchTimer.Stop()
+	}
+	l.detachLocked()
+	l.state = lockReleasing
+	close(l.released)
+	return next
+}
+
+// transactionRecorder receives the encoding of operations, some of whose fields clientv3.Op does not export.
+type transactionRecorder struct {
+	etcdserverpb.KVClient
+	operations []*etcdserverpb.RequestOp
+}
+
+func (r *transactionRecorder) Txn(
+	_ context.Context, request *etcdserverpb.TxnRequest, _ ...grpc.CallOption,
+) (*etcdserverpb.TxnResponse, error) {
+	r.operations = request.Success
+	return &etcdserverpb.TxnResponse{}, nil
+}
+
+func convertOperations(operations []clientv3.Op) (converted []*coordinationpb.Operation, err error) {
+	recorder := &transactionRecorder{}
+	transaction := clientv3.NewKVFromKVClient(recorder, nil).Txn(context.Background())
+	if _, err := transaction.Then(operations...).Commit(); err != nil {
+		return nil, err
+	}
+	for index, operation := range recorder.operations {
+		result := &coordinationpb.Operation{}
+		switch put, deletion := operation.GetRequestPut(), operation.GetRequestDeleteRange(); {
+		case put != nil && !put.PrevKv && !put.IgnoreValue && !put.IgnoreLease:
+			result.Request = &coordinationpb.Operation_RequestPut{
+				RequestPut: &coordinationpb.Operation_Put{Key: put.Key, Value: put.Value, Lease: put.Lease},
+			}
+		case deletion != nil && !deletion.PrevKv:
+			keyRange := &coordinationpb.Operation_DeleteRange{Key: deletion.Key, RangeEnd: deletion.RangeEnd}
+			result.Request = &coordinationpb.Operation_RequestDeleteRange{RequestDeleteRange: keyRange}
+		default:
+			return nil, fmt.Errorf("operation %d of a completion is not supported, "+
+				"expected a put with at most a lease, or a deletion of a key or range", index)
+		}
+		converted = append(converted, result)
+	}
+	return converted, nil
+}

@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/api/coordinationpb"
+)
+
+// ErrNoJob means that a queue has no item that can be claimed at once.
+var ErrNoJob = errors.New("the queue has no unclaimed item")
+
+// Queue is a work queue. Each item is claimed by one worker at a time, until one completes it.
+// Its users need read and write permission for the prefix NAME/.
+type Queue struct {
+	// An item that Submit adds moves to the key DeadLetterPrefix + ID when its MaxAttempts-th claim ends without a
+	// completion. The defaults are NAME/dead/ and 10.
+	DeadLetterPrefix string
+	MaxAttempts      int32
+
+	client *Client
+	name   string
+}
+
+// Queue makes no request.
+func (c *Client) Queue(name string) *Queue { return &Queue{client: c, name: name} }
+
+// Item is an element of a Queue.
+type Item struct {
+	// ID is unique among the items in the queue. Submit chooses a random one if it is empty.
+	ID    string
+	Value string
+	// Priority puts an item before those with a lower one. Equal ones are claimed in order of arrival.
+	Priority int32
+}
+
+// Submission is the result of Submit for one item.
+type Submission struct {
+	ID string
+	// IsDuplicate means that the queue already had an item with the caller's ID, which is unchanged.
+	// If a response was lost, that item can be the one that this call has added.
+	IsDuplicate bool
+}
+
+// Submit adds up to 128 items in one commit. It repeats a request whose response is lost, and adds no item twice, even
+// if that has been completed meanwhile. ErrOutcomeUnknown means that it had to give up, as at the end of ctx.
+func (q *Queue) Submit(ctx context.Context, items ...Item) ([]Submission, error) {
+	request := &coordinationpb.SubmitRequest{
+		Name: []byte(q.name), MaxAttempts: q.MaxAttempts, DeadLetterPrefix: []byte(q.DeadLetterPrefix),
+	}
+	submissions := make([]Submission, len(items))
+	for index, item := range items {
+		if item.ID == "" {
+			item.ID = rand.Text()
+		}
+		submissions[index].ID = item.ID
+		encoded := &coordinationpb.Item{Id: []byte(item.ID), Value: []byte(item.Value), Priority: item.Priority}
+		request.Items = append(request.Items, encoded)
+	}
+	// An old revision would make an ID that has been completed since then a duplicate.
+	needsCurrentRevision := slices.ContainsFunc(items, func(item Item) bool { return item.ID != "" })
+	for {
+		response, err := q.sendSubmission(ctx, request, needsCurrentRevision)
+		if err == nil {
+			for _, index := range response.DuplicateIndexes {
+				submissions[index].IsDuplicate = items[index].ID != ""
+			}
+			return submissions, nil
+		}
+		isRevisionInvalid := hasStatus(err, rpctypes.ErrGRPCCompacted) || canFollowCluster(ctx, err)
+		if !isRevisionInvalid || errors.Is(err, ErrOutcomeUnknown) {
+			return nil, fmt.Errorf("submit to queue %q: %w", q.name, convertFailure(err))
+		}
+		needsCurrentRevision = true
+	}
+}
+
+func (q *Queue) sendSubmission(
+	ctx context.Context, request *coordinationpb.SubmitRequest, needsCurrentRevision bool,
+) (response *coordinationpb.SubmitResponse, err error) {
+	c := q.client
+	ctx = c.BindToCluster(ctx)
+	revision := getBoundCluster(ctx).highestRevision.Load()
+	if needsCurrentRevision || revision == 0 {
+		read, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(q.name + "/"), CountOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		revision = read.Header.Revision
+	}
+	request.SinceRevision = revision
+	err = c.sendIdempotentCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+		response, err = stub.Submit(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// Claim waits for an item, behind the earlier workers. ctx limits only the wait. The caller must complete or release
+// the job.
+func (q *Queue) Claim(ctx context.Context) (*Job, error) { return q.claimJob(ctx, true, nil) }
+
+// TryClaim returns ErrNoJob instead of waiting.
+func (q *Queue) TryClaim(ctx context.Context) (*Job, error) {
+	job, err := q.claimJob(ctx, false, nil)
+	if errors.Is(err, ErrLocked) {
+		return nil, ErrNoJob
+	}
+	return job, err
+}
+
+// claimJob takes the queued of acquireLock.
+func (q *Queue) claimJob(ctx context.Context, shouldWait bool, queued *Lock) (*Job, error) {
+	send := func(
+		ctx context.Context, stub coordinationpb.CoordinationClient, leaseID int64, epoch uint64,
+	) (enrollment, error) {
+		response, err := stub.Claim(ctx, &coordinationpb.ClaimRequest{
+			Name: []byte(q.name), Lease: leaseID, Epoch: epoch, Value: []byte(q.client.owner),
+			OnlyIfFree: !shouldWait, ChecksLossRevision: true,
+		})
+		return newWorkerEnrollment(response), err
+	}
+	request := acquisition{names: []string{q.name}, form: formWorker, shouldWait: shouldWait, send: send}
+	claim, err := q.client.acquireLock(ctx, request, queued)
+	if err != nil {
+		return nil, err
+	}
+	return newJob(claim), nil
+}
+
+// workerResponse is the response to Claim or Complete.
+type workerResponse interface {
+	GetHeader() *coordinationpb.ResponseHeader
+	GetContender() *coordinationpb.Contender
+	GetJob() *coordinationpb.Job
+}
+
+func newWorkerEnrollment(response workerResponse) enrollment {
+	return enrollment{
+		revision: response.GetHeader().GetRevision(), contender: response.GetContender(),
+		grant: grantDetails{job: response.GetJob()},
+	}
+}
+
+// Handler runs one job under a context that ends with the job's and with that of Work.
+type Handler func(ctx context.Context, job *Job) error
+
+// Work claims one job after another and calls handle for each, at one request per job. Call it from several goroutines
+// for parallel jobs. handle may call Complete. Otherwise nil completes the job, and an error releases it for another
+// attempt. Work returns the cause of ctx's end, or an error that further jobs would get too, such as a denied
+// permission.
+func (q *Queue) Work(ctx context.Context, handle Handler) error {
+	return q.runJobs(ctx, func(job *Job) error {
+		jobCtx, cancel := joinWorkContext(ctx, job.Context())
+		defer cancel(nil)
+		if err := handle(jobCtx, job); err != nil || job.isCompletionRequested.Load() {
+			return nil
+		}
+		return job.Complete(job.Context())
+	})
+}
+
+// WorkSuspendable is Work that calls handle as RunSuspendable does, and so again for the same job after an outage.
+func (q *Queue) WorkSuspendable(ctx context.Context, handle Handler) error {
+	return q.runJobs(ctx, func(job *Job) error {
+		err := job.RunSuspendable(ctx, func(ctx context.Context) error { return handle(ctx, job) })
+		if err != nil || job.isCompletionRequested.Load() {
+			return nil
+		}
+		return job.RunSuspendable(ctx, func(context.Context) error { return job.Complete(job.Context()) })
+	})
+}
+
+// runJobs releases each job that runJob has not completed. runJob returns the error of its own completion.
+func (q *Queue) runJobs(ctx context.Context, runJob func(*Job) error) error {
+	var queued *Lock
+	for {
+		job, err := q.claimJob(ctx, true, queued)
+		if err != nil {
+			return err
+		}
+		job.workerCtx = ctx
+		err = runJob(job)
+		// A job that has ended, or whose outcome is unknown, is the cluster's to return to the queue.
+		isRejected := err != nil && job.Context().Err() == nil && ctx.Err() == nil && !errors.Is(err, ErrOutcomeUnknown)
+		// After an error, the release continues in the background.
+		_ = job.Release()
+		if isRejected {
+			return fmt.Errorf("complete item %q of queue %q: %w", job.ID, q.name, err)
+		}
+		queued = job.nextClaim
+	}
+}
