@@ -1,6 +1,9 @@
 """Real servers from ../bin, which `make test-python` builds."""
 
+import asyncio
 import contextlib
+import copy
+import functools
 import logging
 import pathlib
 import random
@@ -9,16 +12,19 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from concurrent import futures
-from typing import TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 import pytest
 from google.protobuf.message import Message
 
 import quorate
+from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
-from quorate._link import Link, Metadata, Response
+from quorate._key_watcher import KeyWatcher
+from quorate._link import COORDINATION_SERVICE, Link, Metadata, Response
+from quorate.lock import BaseLock
 
 BIN_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "bin"
 TIMEOUT = 60
@@ -30,8 +36,11 @@ WORKER_TLS_FLAGS = "--cacert ca.crt --cert worker-client.crt --key worker-client
 
 OpenClient = Callable[[], quorate.Client]
 Result = TypeVar("Result")
+Parameters = ParamSpec("Parameters")
 #: It gets the context and the request of a unary call, and the function that sends it. It returns the response.
 Interceptor = Callable[[Context, Message, Callable[[], Awaitable[object]]], Awaitable[object]]
+Interceptors = dict[str, Interceptor]
+Send = Callable[[], Awaitable[object]]
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -39,6 +48,14 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"the condition is still false after {TIMEOUT} s"
         time.sleep(0.01)
+
+
+def run_async(test: Callable[Parameters, Coroutine[Any, Any, None]]) -> Callable[Parameters, None]:
+    @functools.wraps(test)
+    def run_test(*args: Parameters.args, **kwargs: Parameters.kwargs) -> None:
+        asyncio.run(test(*args, **kwargs))
+
+    return run_test
 
 
 def run_in_loop(client: quorate.Client, operation: Callable[[Context], Awaitable[Result]]) -> Result:
@@ -53,6 +70,30 @@ def start_acquisition(client: quorate.Client, name: str, expected_contender_coun
     acquisition = futures.ThreadPoolExecutor(1).submit(client.acquire_lock, name, TIMEOUT)
     wait_until(lambda: len(client.list_keys(name + "/")) == expected_contender_count)
     return acquisition
+
+
+def break_lock(client: quorate.Client, lock: BaseLock, immediately: bool = False) -> None:
+    request = coordination.BreakRequest(name=lock.name.encode(), token=lock.token, immediately=immediately)
+    assert send_request(client, COORDINATION_SERVICE + "Break", request, coordination.BreakResponse).HasField("holder")
+
+
+def lose_next_call(
+    interceptors: Interceptors, method: str, is_executed: bool, is_silent: bool = False
+) -> list[Message]:
+    """Fail the next call of method with an unknown outcome. The result gets its request, to be sent late."""
+    requests: list[Message] = []
+
+    async def lose_call(context: Context, request: Message, send: Send) -> object:
+        del interceptors[method]
+        requests.append(copy.deepcopy(request))
+        if is_executed:
+            await send()
+        if is_silent:
+            await context.sleep_unless_ended()
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    interceptors[method] = lose_call
+    return requests
 
 
 def find_free_address() -> str:
@@ -96,6 +137,9 @@ class Deployment(contextlib.ExitStack):
 
     def open_client(self, ttl: float = LONG_TTL) -> quorate.Client:
         return self.enter_context(quorate.Client(self.address, ttl=ttl, request_timeout=TIMEOUT))
+
+    def create_async_client(self, ttl: float = LONG_TTL) -> quorate.aio.Client:
+        return quorate.aio.Client(self.address, ttl=ttl, request_timeout=TIMEOUT)
 
     def run_plain_etcdctl(self, arguments: str) -> None:
         flags = f"--dial-timeout {TIMEOUT}s --command-timeout {TIMEOUT}s"
@@ -182,6 +226,12 @@ def interceptors(monkeypatch: pytest.MonkeyPatch) -> dict[str, Interceptor]:
 
     monkeypatch.setattr(Link, "call_method", intercept_call)
     return by_method
+
+
+@pytest.fixture
+def _without_watches(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A watch that waits behind a proxy's writes reports nothing either."""
+    monkeypatch.setattr(KeyWatcher, "add_watch", lambda *_: None)
 
 
 @pytest.fixture

@@ -1,8 +1,6 @@
 """Lost and late commands, and interrupted calls. None may orphan a lock or release another's."""
 
-import copy
 import itertools
-import os
 import signal
 import sys
 import threading
@@ -11,7 +9,17 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 import pytest
-from conftest import TIMEOUT, Deployment, Interceptor, send_request, start_acquisition, wait_until
+from conftest import (
+    TIMEOUT,
+    Deployment,
+    Interceptors,
+    Send,
+    break_lock,
+    lose_next_call,
+    send_request,
+    start_acquisition,
+    wait_until,
+)
 from google.protobuf.message import Message
 
 import quorate
@@ -19,33 +27,11 @@ from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
 from quorate._link import COORDINATION_SERVICE
 
-Interceptors = dict[str, Interceptor]
-Send = Callable[[], Awaitable[object]]
-
 
 @pytest.fixture
 def client(deployment: Deployment) -> quorate.Client:
     deployment.start_replica()
     return deployment.open_client()
-
-
-def lose_next_call(
-    interceptors: Interceptors, method: str, is_executed: bool, is_silent: bool = False
-) -> list[Message]:
-    """Fail the next call of method with an unknown outcome. The result gets its request, to be sent late."""
-    requests: list[Message] = []
-
-    async def lose_call(context: Context, request: Message, send: Send) -> object:
-        del interceptors[method]
-        requests.append(copy.deepcopy(request))
-        if is_executed:
-            await send()
-        if is_silent:
-            await context.sleep_unless_ended()
-        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
-
-    interceptors[method] = lose_call
-    return requests
 
 
 def assert_is_fenced(client: quorate.Client, method: str, request: Message) -> None:
@@ -134,14 +120,46 @@ def test_lost_release_does_not_hide_lost_lock(client: quorate.Client, intercepto
         client.delete_key(lock.key)
 
 
-@pytest.mark.xfail(reason="loss_revision does not name the lost lock", run=bool(os.environ.get("QUORATE_KNOWN_ISSUES")))
-def test_known_issue_lost_release_beside_lost_lock_is_unconfirmed(
-    client: quorate.Client, interceptors: Interceptors
-) -> None:
+def test_lost_release_beside_lost_lock_is_confirmed(client: quorate.Client, interceptors: Interceptors) -> None:
     other = client.acquire_lock("other")
     with client.acquire_lock("job"):
         lose_next_call(interceptors, "Release", is_executed=True)
         client.run_transaction(quorate.Delete(other.key))
+
+
+@pytest.mark.usefixtures("_without_watches")
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_lost_release_beside_lost_lock_does_not_hide_own_loss(
+    client: quorate.Client, interceptors: Interceptors, is_marked: bool
+) -> None:
+    other = client.acquire_lock("other")
+    lock = client.acquire_lock("job")
+    break_lock(client, lock, immediately=not is_marked)
+    client.delete_key(other.key)
+    lose_next_call(interceptors, "Release", is_executed=True)
+    with pytest.raises(quorate.LeaseUnconfirmedError), lock:
+        pass
+
+
+@pytest.mark.parametrize("method", ["LeaseGrant", "Acquire", "Release"])
+def test_command_on_slow_link_is_repeated_after_failover(
+    client: quorate.Client, interceptors: Interceptors, method: str
+) -> None:
+    async def leave_link(context: Context, _: Message, send: Send) -> object:
+        del interceptors[method]
+        selector = client._connection.selector
+        link = selector.open_link(selector.current.address, selector.current.cluster)
+        assert await link.probe_server(TIMEOUT) is None
+        selector._move_to_link(link)
+        # The former link answers probes, but not this call.
+        await context.sleep_unless_ended()
+        raise quorate.RequestError("CANCELLED", "the client has canceled the call")
+
+    interceptors[method] = leave_link
+    with client.acquire_lock("job", TIMEOUT):
+        pass
+    assert method not in interceptors
+    assert client.list_keys("") == []
 
 
 def test_rejected_release_ends_with_its_lease(client: quorate.Client, interceptors: Interceptors) -> None:

@@ -7,23 +7,15 @@ from collections.abc import Awaitable, Callable
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, Deployment, Interceptor, send_request, start_acquisition, wait_until
+from conftest import TIMEOUT, Deployment, Interceptor, break_lock, send_request, start_acquisition, wait_until
 from google.protobuf.message import Message
 
 import quorate
-from quorate import _coordination_pb2 as coordination
 from quorate import _etcd_pb2 as pb
 from quorate._context import Context
-from quorate._key_watcher import KeyWatcher
-from quorate._link import COORDINATION_SERVICE, LEASE_SERVICE
+from quorate._link import LEASE_SERVICE
 
 TTL = 5
-
-
-@pytest.fixture
-def _without_watches(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A watch that waits behind a proxy's writes reports nothing either."""
-    monkeypatch.setattr(KeyWatcher, "add_watch", lambda *_: None)
 
 
 def list_lease_ids(client: quorate.Client) -> set[int]:
@@ -33,11 +25,6 @@ def list_lease_ids(client: quorate.Client) -> set[int]:
 def is_lease_alive(client: quorate.Client, lease_id: int) -> bool:
     request = pb.LeaseRequest(lease_id=lease_id)
     return send_request(client, LEASE_SERVICE + "LeaseTimeToLive", request, pb.LeaseResponse).ttl >= 0
-
-
-def break_lock(client: quorate.Client, lock: quorate.Lock, immediately: bool = False) -> None:
-    request = coordination.BreakRequest(name=lock.name.encode(), token=lock.token, immediately=immediately)
-    assert send_request(client, COORDINATION_SERVICE + "Break", request, coordination.BreakResponse).HasField("holder")
 
 
 def get_deadline(session: quorate.Session) -> float:

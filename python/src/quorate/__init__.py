@@ -4,6 +4,7 @@ A lock ends before another holder can start, a call that fails leaves no lock be
 and a write that may have been applied is never repeated.
 """
 
+from . import aio
 from .cache import Cache, CacheStatus, Snapshot
 from .client import Client
 from .errors import (
@@ -20,15 +21,18 @@ from .errors import (
     QuorateError,
     RequestError,
     SessionEndedError,
+    SuspendedError,
     UnsupportedServerError,
 )
 from .lock import Lock
 from .session import Session
 from .transactions import Condition, Delete, Get, HasRevision, HasValue, KeyValue, Operation, Put, TransactionResult
+from .watch import Change, Watch
 
 __all__ = [
     "Cache",
     "CacheStatus",
+    "Change",
     "Client",
     "ClosedError",
     "ClusterChangedError",
@@ -54,6 +58,9 @@ __all__ = [
     "Session",
     "SessionEndedError",
     "Snapshot",
+    "SuspendedError",
     "TransactionResult",
     "UnsupportedServerError",
+    "Watch",
+    "aio",
 ]

@@ -65,6 +65,10 @@ class Connection:
     async def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return await self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
+    async def read_revision(self, context: Context, readable_key: bytes) -> int:
+        """Return the cluster's current revision."""
+        return (await self.read_range(context, pb.RangeRequest(key=readable_key, count_only=True))).header.revision
+
     async def read_pages(self, context: Context, key: bytes, range_end: bytes) -> tuple[list[pb.KeyValue], int]:
         """Return the keys of a range at one revision, and that revision. Call it only on a bound connection."""
         key_values: list[pb.KeyValue] = []
@@ -84,9 +88,10 @@ class Connection:
         contenders: list[coordination.Contender] = []
         request = coordination.ListContendersRequest(name=name, lease=lease_id, limit=limit, omit_values=True)
         revision = 0
+        send = self.send_small_request if name else self.send_request
         while True:
             method = COORDINATION_SERVICE + "ListContenders"
-            page = await self.send_request(context, method, request, coordination.ListContendersResponse)
+            page = await send(context, method, request, coordination.ListContendersResponse)
             contenders += page.contenders
             revision = revision or page.header.revision
             if limit or not page.next_page_token:
@@ -120,6 +125,28 @@ class Connection:
                 link.restarted_calls.discard(marker)
 
         return await self.retry_attempts(context, send_attempt, is_repeatable)
+
+    async def send_small_request(
+        self, context: Context, method: str, request: Message, response_type: type[Response]
+    ) -> Response:
+        """Send a request that is cheap to repeat, and for which a lock waits."""
+        return await self.retry_attempts(
+            context,
+            lambda link, metadata: self.call_until_failover(context, link, method, request, response_type, metadata),
+        )
+
+    async def call_until_failover(
+        self,
+        context: Context,
+        link: Link,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        metadata: Metadata,
+    ) -> Response:
+        """Make one attempt, and cancel it when the client leaves link. Other calls finish there, however slowly."""
+        with Context(context, link.use_context) as attempt_context, self.selector.search_while_late():
+            return await link.call_method(attempt_context, method, request, response_type, metadata)
 
     async def retry_attempts(
         self, context: Context, send_attempt: Attempt[_Result], is_repeatable: bool = True

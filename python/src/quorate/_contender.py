@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 
 from . import _coordination_pb2 as coordination
@@ -13,7 +14,7 @@ from ._key_watcher import KeyWatch, KeyWatcher
 from ._link import COORDINATION_SERVICE
 from ._lock_lease import LockLease
 from ._outcome import get_failure
-from ._ownership import Ownership
+from ._ownership import START_FRACTION, Ownership
 from .errors import (
     ClosedError,
     LeaseUnconfirmedError,
@@ -30,8 +31,6 @@ _WAITING = coordination.CONTENDER_STATE_WAITING
 _GRANTED = coordination.CONTENDER_STATE_GRANTED
 _BROKEN = coordination.CONTENDER_STATE_BROKEN
 
-# The latest time at which a lock is reported as acquired, as a fraction of the TTL since send_time.
-_GRANT_FRACTION = 0.4
 # It saves a lock that is held briefly the watch of its key.
 _HOLDER_WATCH_DELAY = 0.1
 # The pause after a watch or a release was rejected.
@@ -65,8 +64,6 @@ class Contender(Ownership):
         # The lease to which an unfinished Transfer may have moved the key.
         self._transfer_target: LockLease | None = None
         self._transfer_ended: Flag | None = None
-        # Set when state or send_time changes.
-        self._changed = Flag()
         # Why the release does not prove that the lock lasted until then.
         self._release_error: QuorateError | None = LeaseUnconfirmedError("the lock was not released")
         self._release_answered = Flag()
@@ -85,16 +82,13 @@ class Contender(Ownership):
     async def wait_for_grant(self, context: Context) -> None:
         """Return when the lock is held with a recent renewal. After an outage, its deadline may be near."""
         with Context(context, self.context) as wait_context:
-            while self.check_deadline() and not (self.state == _GRANTED and self.get_time_until(_GRANT_FRACTION) > 0):
-                self._changed.clear()
-                await wait_context.wait_for_flag(self._changed)
+            while self.check_deadline() and not (self.state == _GRANTED and self.get_time_until(START_FRACTION) > 0):
+                self.changed.clear()
+                await wait_context.wait_for_flag(self.changed)
                 if cause := context.get_cause():
                     raise describe_timeout(cause, "" if self.token else self.context.last_failure)
         self.context.raise_if_ended()
-
-    def extend_deadline(self, send_time: float) -> None:
-        super().extend_deadline(send_time)
-        self._changed.set()
+        self.max_suspension = 0
 
     def record_state(self, state: int, revision: int) -> None:
         """Record what a response, an event or a listing has shown at revision. They arrive in any order."""
@@ -103,7 +97,10 @@ class Contender(Ownership):
             self.report_loss(self._build_loss_error(state))
         elif self.state != _GRANTED:
             self.state = state
-            self._changed.set()
+            self.changed.set()
+            if state == _WAITING:
+                # A waiter does no work, so it keeps its position through any outage.
+                self.max_suspension = math.inf
         self.verified_revision = max(self.verified_revision, revision)
 
     def _build_loss_error(self, state: int) -> LockLostError:
@@ -223,21 +220,28 @@ class Contender(Ownership):
         request = coordination.ReleaseRequest(key=self.key, token=self.token)
         state = (await lease.send_command(context, request, coordination.ReleaseResponse)).previous_state
         if state == _ABSENT and lease.epoch != first_epoch:
-            self._answer_release(await self._explain_absence())
+            is_released = await self._is_own_removal(lease.context)
+            self._answer_release(None if is_released else LeaseUnconfirmedError("the response to the release was lost"))
         else:
             self._answer_release(None if state == _GRANTED else self._build_loss_error(state))
 
-    async def _explain_absence(self) -> QuorateError | None:
-        """Return None if only an unanswered Release of this contender can have deleted it."""
-        request = coordination.RenewRequest(lease=self._lease.id)
+    async def _is_own_removal(self, context: Context) -> bool:
+        """Return whether only an unanswered command of this contender can have removed it from its lease."""
         with contextlib.suppress(QuorateError):
+            request = coordination.RenewRequest(lease=self._lease.id)
             method = COORDINATION_SERVICE + "Renew"
-            response = await self.connection.send_request(
-                self._lease.context, method, request, coordination.RenewResponse
+            renewal = await self.connection.send_small_request(context, method, request, coordination.RenewResponse)
+            if renewal.ttl_seconds <= 0 or not renewal.loss_revision:
+                return False
+            if renewal.loss_revision <= self.verified_revision:
+                return True
+            # The lease's last loss was another contender's if this key was unchanged at that revision.
+            read = pb.RangeRequest(key=self.key, revision=renewal.loss_revision)
+            return any(
+                stored.create_revision == self.token and stored.mod_revision <= self.verified_revision
+                for stored in (await self.connection.read_range(context, read)).key_values
             )
-            if response.ttl_seconds > 0 and 0 < response.loss_revision <= self.verified_revision:
-                return None
-        return LeaseUnconfirmedError("the response to the lock's release was lost")
+        return False
 
     async def confirm_ownership(self, context: Context) -> None:
         if self._transfer_ended:
@@ -256,7 +260,8 @@ class Contender(Ownership):
         # The response to Release has the state before it, so the confirmation costs no further call.
         self.request_release(ClosedError("closed by its owner"))
         with Context(context, self.cluster_context) as wait_context:
-            if not await wait_context.wait_for_flag(self._release_answered, timeout=self.get_time_until(1)):
+            timeout = self.get_time_until(1) + self.max_suspension
+            if not await wait_context.wait_for_flag(self._release_answered, timeout=timeout):
                 raise wait_context.get_cause() or LeaseUnconfirmedError("the lock's release was not confirmed in time")
         if self._release_error:
             raise self._release_error
@@ -275,7 +280,7 @@ class Contender(Ownership):
         request = coordination.ProclaimRequest(key=self.key, token=self.token, value=value)
         lease = self._lease
         try:
-            await lease.send_command(context, request, coordination.ProclaimResponse, is_repeatable=False)
+            response = await lease.send_command(context, request, coordination.ProclaimResponse, is_repeatable=False)
         except RequestError as error:
             reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
             if get_failure(error).reason not in reasons:
@@ -285,6 +290,7 @@ class Contender(Ownership):
                 return await self.proclaim_value(context, value)
             self.record_state(_ABSENT, 0)
             raise self._build_loss_error(_ABSENT) from None
+        self.record_state(_GRANTED, response.header.revision)
         return None
 
     async def get_own_lease_id(self, context: Context) -> int:

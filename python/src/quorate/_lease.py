@@ -39,7 +39,7 @@ class Lease(Ownership):
         request = pb.LeaseRequest(lease_id=self.id)
         with Context(context, self.context) as read_context:
             method = LEASE_SERVICE + "LeaseTimeToLive"
-            response = await self.connection.send_request(read_context, method, request, pb.LeaseResponse)
+            response = await self.connection.send_small_request(read_context, method, request, pb.LeaseResponse)
         if response.ttl < 0:
             self.report_end()
             self.context.raise_if_ended()
@@ -53,5 +53,5 @@ class Lease(Ownership):
         with contextlib.suppress(QuorateError):
             request = pb.LeaseRequest(lease_id=self.id)
             method = LEASE_SERVICE + "LeaseRevoke"
-            await self.connection.send_request(self.cluster_context, method, request, pb.HeaderResponse)
+            await self.connection.send_small_request(self.cluster_context, method, request, pb.HeaderResponse)
         self.released.set()

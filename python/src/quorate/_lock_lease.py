@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
+import math
 from typing import TYPE_CHECKING
 
 from . import _coordination_pb2 as coordination
@@ -52,7 +52,12 @@ class LockLease(Lease):
 
     def can_take(self, name: bytes) -> bool:
         has_space = name not in self.reserved_names and len(self.contenders) < _MAX_CONTENDER_COUNT
-        return has_space and self.is_shared and self.check_deadline()
+        return has_space and self.is_shared and self.check_deadline() and not self.is_suspended
+
+    def get_max_suspension(self) -> float:
+        """Keep the lease while a contender may still resume. The others end at their own deadlines."""
+        is_needed = any(other.max_suspension and not other.context.has_ended() for other in self.contenders.copy())
+        return math.inf if is_needed else self.max_suspension
 
     def add_contender(self, contender: Contender) -> None:
         self.contenders.add(contender)
@@ -97,9 +102,12 @@ class LockLease(Lease):
             self._listing_requested.clear()
             ended = self._next_listing_ended
             self._next_listing_ended = Flag()
-            # After a rejection, the next renewal requests another listing, until the contenders' deadlines.
-            with contextlib.suppress(QuorateError):
+            try:
                 await self._verify_contenders()
+            except QuorateError as error:
+                # The next renewal requests another listing, until the contenders' deadlines.
+                for contender in self._list_settled_contenders():
+                    contender.report_rejection(error)
             ended.set()
         self._next_listing_ended.set()
 
@@ -124,6 +132,10 @@ class LockLease(Lease):
         async def send_attempt(link: Link, metadata: Metadata) -> Response:
             request.epoch = self.epoch
             try:
+                if is_repeatable:
+                    return await self.connection.call_until_failover(
+                        context, link, method, request, response_type, metadata
+                    )
                 with self.connection.selector.search_while_late():
                     return await link.call_method(context, method, request, response_type, metadata)
             except RequestError as error:

@@ -3,15 +3,21 @@
 from __future__ import annotations
 
 import abc
+import copy
+from collections.abc import Callable
 
 from ._connection import MAX_RETRY_DELAY, Connection
 from ._context import Context, Flag, read_clock
-from .errors import LeaseUnconfirmedError, QuorateError
+from .errors import LeaseUnconfirmedError, QuorateError, SuspendedError
 
 #: The work must stop at this fraction of the TTL since send_time. The rest of the TTL is for it to do so.
 STOP_FRACTION = 0.7
+#: Work starts or resumes only before this fraction.
+START_FRACTION = 0.4
 #: It bounds the wait for a release, which continues until the Client is closed.
 RELEASE_TIMEOUT = 5.0
+
+_UNCONFIRMED_MESSAGE = "no lease renewal was confirmed in time"
 
 
 class Ownership(abc.ABC):
@@ -23,36 +29,78 @@ class Ownership(abc.ABC):
         self.ttl = ttl
         #: When the last grant or renewal that counts for it was sent.
         self.send_time = send_time
+        #: For this many seconds after STOP_FRACTION it is suspended, and a renewal can still resume it.
+        self.max_suspension = 0.0
+        #: Whether check_deadline has noticed the current suspension. It stays set if that ends the context.
+        self.is_suspended = False
+        #: They run at the start of each suspension, and at the end of the context.
+        self.stop_callbacks: list[Callable[[QuorateError], object]] = []
+        #: Set when send_time, is_suspended or the state of a subclass changes.
+        self.changed = Flag()
         self.context = Context(cluster_context)
         #: It ends when the owner reports that the work has stopped.
         self.release_context = Context(cluster_context)
         #: Set when the client has stopped trying to release it, normally after a success.
         self.released = Flag()
+        self.context.add_callback(self._run_stop_callbacks)
 
     def get_time_until(self, ttl_fraction: float) -> float:
         return self.send_time + ttl_fraction * self.ttl - read_clock()
 
-    def is_valid(self) -> bool:
-        """Return whether the work may continue. Any thread may call it, and False is final."""
-        if self.get_time_until(STOP_FRACTION) <= 0:
-            self.context.record_cause(LeaseUnconfirmedError("no lease renewal was confirmed in time"))
-        return not self.context.has_ended()
+    def get_max_suspension(self) -> float:
+        return self.max_suspension
+
+    def get_stop_cause(self) -> QuorateError | None:
+        """Return why the work may not continue. Any thread may call it. The end of the context is final."""
+        remaining_time = self.get_time_until(STOP_FRACTION)
+        if remaining_time <= 0 and remaining_time + self.get_max_suspension() <= 0:
+            self.context.record_cause(LeaseUnconfirmedError(_UNCONFIRMED_MESSAGE))
+        return self.context.get_cause() or (SuspendedError(_UNCONFIRMED_MESSAGE) if remaining_time <= 0 else None)
 
     def check_deadline(self) -> bool:
-        """Return is_valid, after the callbacks of an ended context have run."""
-        if not self.is_valid() and (cause := self.context.get_cause()):
+        """Run the callbacks of an end or a suspension that is due. Return False if the context has ended."""
+        if self.get_time_until(STOP_FRACTION) > 0 and not self.context.has_ended():
+            return True
+        cause = self.get_stop_cause()
+        if cause and not isinstance(cause, SuspendedError):
             self.context.cancel(cause)
-            return False
-        return True
+        elif cause and not self.is_suspended:
+            self.is_suspended = True
+            self.changed.set()
+            self._run_stop_callbacks(cause)
+        return not self.context.has_ended()
+
+    def _run_stop_callbacks(self, cause: QuorateError) -> None:
+        for callback in self.stop_callbacks:
+            callback(copy.copy(cause))
 
     def extend_deadline(self, send_time: float) -> None:
-        if self.check_deadline():
+        """Count a renewal that was sent at send_time. Only a recent one ends a suspension."""
+        if self.check_deadline() and (not self.is_suspended or read_clock() < send_time + START_FRACTION * self.ttl):
             self.send_time = max(self.send_time, send_time)
+            self.is_suspended = False
+            self.changed.set()
+
+    async def wait_for_validity(self, context: Context, is_valid: bool, timeout: float) -> bool:
+        """Return True once it is valid or else suspended, or False after timeout. context must end with its own."""
+        end_time = read_clock() + timeout
+        while self.check_deadline() and self.is_suspended == is_valid:
+            self.changed.clear()
+            await context.wait_for_flag(self.changed, timeout=end_time - read_clock())
+            if context.has_ended() or read_clock() >= end_time:
+                break
+        context.raise_if_ended()
+        return self.is_suspended != is_valid
 
     def report_loss(self, cause: QuorateError) -> None:
         # A process that was paused may learn of the loss before it has noticed why.
         self.check_deadline()
         self.context.cancel(cause)
+
+    def report_rejection(self, rejection: QuorateError) -> None:
+        """End a suspension whose confirmation the cluster has rejected. Before one, the deadline decides."""
+        if self.is_suspended:
+            self.report_loss(LeaseUnconfirmedError(f"{_UNCONFIRMED_MESSAGE}: {rejection}"))
 
     def request_release(self, cause: QuorateError) -> None:
         """End the context, and start the release at once."""

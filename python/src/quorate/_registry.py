@@ -44,6 +44,8 @@ def _should_queue_again(contender: Contender, error: BaseException) -> bool:
     """Return whether error concerns only this attempt, so that the caller would have to repeat the call."""
     if isinstance(error, LeaseUnconfirmedError | ClusterChangedError):
         return True
+    if contender.is_suspended and isinstance(error, LeaseEndedError | LockLostError):
+        return True
     if contender.token:
         return contender.state == coordination.CONTENDER_STATE_BROKEN
     return isinstance(error, LeaseEndedError) or get_failure(error).reason == coordination.Failure.REASON_KEY_EXISTS
@@ -67,10 +69,10 @@ class Registry:
         async def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
             send_time = read_clock()
             request = pb.GrantRequest(ttl=self._ttl)
-            with self._connection.selector.search_while_late():
-                response = await link.call_method(
-                    context, LEASE_SERVICE + "LeaseGrant", request, pb.LeaseResponse, metadata
-                )
+            method = LEASE_SERVICE + "LeaseGrant"
+            response = await self._connection.call_until_failover(
+                context, link, method, request, pb.LeaseResponse, metadata
+            )
             return response, send_time, link.cluster
 
         # The lease of an unanswered attempt has no keys, and expires. So does one that arrives after close.

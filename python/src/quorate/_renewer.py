@@ -47,7 +47,7 @@ class _RenewalLink:
 
 
 class Renewer:
-    """Renews the leases of one cluster, and ends each lease or lock whose deadline passes.
+    """Renews the leases of one cluster, and ends or suspends each lease or lock whose deadline passes.
 
     Each renewal is a unary call, so a rejection affects only its lease.
     """
@@ -84,7 +84,7 @@ class Renewer:
         while await context.wait_for_flag(self._has_ownership) and not context.has_ended():
             delay = self._poll_interval
             for ownership in list(self._ownerships):
-                if ownership.check_deadline():
+                if ownership.check_deadline() and not ownership.is_suspended:
                     delay = min(delay, ownership.get_time_until(STOP_FRACTION))
             due_leases = [lease for lease in self._idle_leases if lease.get_time_until(_RENEW_FRACTION) <= delay]
             for lease in sorted(due_leases, key=lambda lease: lease.send_time):
@@ -98,12 +98,14 @@ class Renewer:
     async def _renew_lease(self, lease: Lease) -> None:
         lease.prepare_renewal()
         async with self._renewal_slots:
-            is_rejected = await self._hedge_attempts(lease)
-        if await lease.context.sleep_unless_ended(_REJECTION_FRACTION * lease.ttl if is_rejected else 0):
+            rejection = await self._hedge_attempts(lease)
+        if rejection:
+            lease.report_rejection(rejection)
+        if await lease.context.sleep_unless_ended(_REJECTION_FRACTION * lease.ttl if rejection else 0):
             self._idle_leases.add(lease)
 
-    async def _hedge_attempts(self, lease: Lease) -> bool:
-        """Send attempts until a server answers one, or the lease ends. Return whether the answer is a rejection."""
+    async def _hedge_attempts(self, lease: Lease) -> RequestError | None:
+        """Send attempts until a server answers one, or the lease ends. Return the answer if it is a rejection."""
         hedge_delay = _HEDGE_FRACTION * lease.ttl
         retry_delay = MIN_RETRY_DELAY
         # The links with an unanswered attempt, and the first answer: None or a rejection.
@@ -137,7 +139,7 @@ class Renewer:
                     await context.sleep_unless_ended(jitter.uniform(retry_delay / 2, retry_delay))
                     retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY, hedge_delay)
                 suspect = renewal_link
-        return bool(answers and answers[0])
+        return next(iter(answers), None)
 
     async def _send_renewal(self, context: Context, renewal_link: _RenewalLink, lease: Lease) -> RequestError | None:
         async def send_attempt(link: Link, metadata: Metadata) -> None:

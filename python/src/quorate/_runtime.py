@@ -1,4 +1,4 @@
-"""The threads of the package, and the bridge from blocking calls to its event loop.
+"""The threads of the package, and the bridge from the application's calls to its event loop.
 
 All protocol logic runs as coroutines on one event loop, over grpc.aio. grpcio's blocking interface would start threads
 for each stream, each busy period of a channel and each change of its state, so a thread limit could stop it later.
@@ -58,20 +58,21 @@ class _Worker:
             _run_and_log(function)
 
 
-class _Call(Generic[_Result]):
-    """A coroutine for which another thread waits."""
+class _PendingCall(Generic[_Result]):
+    """A coroutine for which another thread, or a task of another event loop, waits."""
 
     def __init__(
-        self, operation: Callable[[Context], Awaitable[_Result]], undo: Callable[[_Result], Awaitable[object]] | None
+        self,
+        operation: Callable[[Context], Awaitable[_Result]],
+        undo: Callable[[_Result], Awaitable[object]] | None,
+        report_outcome: Callable[[None], object],
     ) -> None:
         self._operation = operation
         self._undo = undo
+        self._report_outcome = report_outcome
         self._context: Context | None = None
         self._outcomes: list[_Result | BaseException] = []
         self._task: asyncio.Task[None] | None = None
-        # Unlike threading.Event, these have no Python code in which KeyboardInterrupt could leave a mutex locked.
-        self.completions: queue.SimpleQueue[None] = queue.SimpleQueue()
-        self.cleanups: queue.SimpleQueue[None] = queue.SimpleQueue()
 
     def start_task(self, parent: Context, timeout: float | None) -> None:
         self._context = Context(parent, timeout=timeout)
@@ -86,7 +87,7 @@ class _Call(Generic[_Result]):
 
     def record_outcome(self, outcome: _Result | BaseException) -> None:
         self._outcomes.append(outcome)
-        self.completions.put(None)
+        self._report_outcome(None)
 
     def get_result(self) -> _Result:
         if isinstance(outcome := self._outcomes[0], BaseException):
@@ -96,16 +97,33 @@ class _Call(Generic[_Result]):
     def has_raised(self, error: BaseException) -> bool:
         return bool(self._outcomes) and self._outcomes[0] is error
 
-    def abandon_result(self, parent: Context) -> None:
-        parent.start_task(self._cancel_and_undo())
+    def abandon_result(self, parent: Context, report_cleanup: Callable[[None], object]) -> None:
+        parent.start_task(self._cancel_and_undo(report_cleanup))
 
-    async def _cancel_and_undo(self) -> None:
+    async def _cancel_and_undo(self, report_cleanup: Callable[[None], object]) -> None:
         if self._context and self._task:
             self._context.cancel(ClosedError("the call was interrupted"))
             await self._task
             if self._undo and not isinstance(outcome := self._outcomes[0], BaseException):
                 await self._undo(outcome)
-        self.cleanups.put(None)
+        report_cleanup(None)
+
+
+def _create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
+    """Return a future of the running loop, and a function with which any thread can resolve it."""
+    loop = asyncio.get_running_loop()
+    future: asyncio.Future[None] = loop.create_future()
+
+    def set_result() -> None:
+        if not future.done():
+            future.set_result(None)
+
+    def resolve_future(_: None) -> None:
+        # If the loop is closed, the destruction of the waiting coroutine abandons its call.
+        with contextlib.suppress(RuntimeError):
+            loop.call_soon_threadsafe(set_result)
+
+    return future, resolve_future
 
 
 _poller_error: RuntimeError | None = None
@@ -154,6 +172,9 @@ class Runtime:
         """Return whether this process is a fork, which lacks the threads."""
         return os.getpid() != self._process_id
 
+    def is_running(self) -> bool:
+        return not self.is_inherited() and not self.context.has_ended()
+
     def raise_if_inherited(self) -> None:
         if self.is_inherited():
             raise QuorateError(
@@ -163,6 +184,10 @@ class Runtime:
     def call_soon(self, function: Callable[[], object]) -> None:
         """Run function in the thread of the event loop."""
         self._loop.call_soon_threadsafe(function)
+
+    def call_soon_if_running(self, function: Callable[[], object]) -> None:
+        if self.is_running():
+            self.call_soon(function)
 
     def run_call(
         self,
@@ -177,21 +202,63 @@ class Runtime:
         nevertheless, undo gets its result. Callers return that result at once, so no interruption can lose it.
         """
         self.raise_if_inherited()
-        call = _Call(operation, undo)
+        # Unlike threading.Event, it has no Python code in which KeyboardInterrupt could leave a mutex locked.
+        outcomes: queue.SimpleQueue[None] = queue.SimpleQueue()
+        call = _PendingCall(operation, undo, outcomes.put)
         try:
-            self._pending_calls.add(call.record_outcome)
-            self.context.raise_if_ended()
-            self.call_soon(functools.partial(call.start_task, parent, timeout))
-            call.completions.get()
-            self._pending_calls.discard(call.record_outcome)
-            return call.get_result()
+            self._start_call(call, parent, timeout)
+            outcomes.get()
+            return self._finish_call(call)
         except BaseException as error:
-            if not call.has_raised(error) and not self.context.has_ended():
-                self.call_soon(functools.partial(call.abandon_result, parent))
+            cleanups: queue.SimpleQueue[None] = queue.SimpleQueue()
+            if self._abandon_call(call, parent, error, cleanups.put):
                 with contextlib.suppress(queue.Empty):
-                    call.cleanups.get(timeout=_MAX_INTERRUPTION_WAIT)
-            self._pending_calls.discard(call.record_outcome)
+                    cleanups.get(timeout=_MAX_INTERRUPTION_WAIT)
             raise
+
+    async def await_call(
+        self,
+        parent: Context,
+        operation: Callable[[Context], Awaitable[_Result]],
+        undo: Callable[[_Result], Awaitable[object]] | None = None,
+        timeout: float | None = None,
+    ) -> _Result:
+        """Be run_call for a task of another event loop. The task's cancellation is the exception."""
+        self.raise_if_inherited()
+        outcome, report_outcome = _create_future()
+        cleanup, report_cleanup = _create_future()
+        call = _PendingCall(operation, undo, report_outcome)
+        try:
+            self._start_call(call, parent, timeout)
+            await outcome
+            return self._finish_call(call)
+        except BaseException as error:
+            if self._abandon_call(call, parent, error, report_cleanup) and isinstance(error, asyncio.CancelledError):
+                await asyncio.wait([cleanup], timeout=_MAX_INTERRUPTION_WAIT)
+            raise
+
+    def _start_call(self, call: _PendingCall[_Result], parent: Context, timeout: float | None) -> None:
+        self._pending_calls.add(call.record_outcome)
+        self.context.raise_if_ended()
+        self.call_soon(functools.partial(call.start_task, parent, timeout))
+
+    def _finish_call(self, call: _PendingCall[_Result]) -> _Result:
+        self._pending_calls.discard(call.record_outcome)
+        return call.get_result()
+
+    def _abandon_call(
+        self,
+        call: _PendingCall[_Result],
+        parent: Context,
+        error: BaseException,
+        report_cleanup: Callable[[None], object],
+    ) -> bool:
+        """Return whether error has interrupted the caller, so that a cleanup has started."""
+        needs_cleanup = not call.has_raised(error) and self.is_running()
+        if needs_cleanup:
+            self.call_soon(functools.partial(call.abandon_result, parent, report_cleanup))
+        self._pending_calls.discard(call.record_outcome)
+        return needs_cleanup
 
     def submit_callback(self, callback: Callable[[], object]) -> None:
         """Run callback in a new thread, so that it delays no other. At the thread limit, run callbacks in order."""

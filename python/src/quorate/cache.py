@@ -11,6 +11,7 @@ import threading
 from . import _etcd_pb2 as pb
 from ._connection import MAX_RETRY_DELAY, Connection
 from ._context import Context, Flag, read_clock
+from ._interface import BlockingResource, Call, Resource, run_as_call
 from ._runtime import Runtime
 from ._watch import PROGRESS_INTERVAL, Watcher
 from .errors import ClosedError, QuorateError
@@ -41,7 +42,7 @@ class Snapshot:
     change_count: int
 
 
-class Cache:
+class BaseCache(Resource):
     """Always the exact state of its prefix at one revision, which never decreases within one cluster."""
 
     def __init__(self, runtime: Runtime, connection: Connection, prefix: str) -> None:
@@ -59,17 +60,6 @@ class Cache:
         self._error: QuorateError | None = None
         # The send time and the revision of each read whose revision the cache has not reached, oldest first.
         self._samples: collections.deque[tuple[float, int]] = collections.deque()
-
-    def __enter__(self) -> Cache:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        """Stop following changes."""
-        if not self._runtime.is_inherited() and not self._context.has_ended():
-            self._runtime.run_call(self._context, lambda _: self._stop_updates())
 
     def get_value(self, key: str) -> bytes | None:
         """Return the value of key, which includes the prefix."""
@@ -90,28 +80,31 @@ class Cache:
             change_count = self._change_count
         return Snapshot(status, {decode_key(key): value for key, value in values.items()}, change_count)
 
-    def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Snapshot:
+    @run_as_call
+    def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Call[Snapshot]:
         """Return a snapshot once the values have changed since previous, or after timeout seconds.
 
         Raise ClosedError after close.
         """
 
-        async def wait_for_update(context: Context) -> None:
+        async def wait_for_update(context: Context) -> Snapshot:
             if self._change_count == previous.change_count:
                 await context.wait_for_flag(self._next_change, timeout=math.inf if timeout is None else timeout)
             context.raise_if_ended()
+            return self.get_snapshot()
 
-        self._runtime.run_call(self._context, wait_for_update)
-        return self.get_snapshot()
+        return Call(self._context, wait_for_update)
 
-    async def _start_updates(self, context: Context, client_context: Context) -> Cache:
+    async def _start_updates(self, context: Context, client_context: Context) -> None:
         await self._list_keys(context)
         self._context = Context(client_context)
         self._context.start_task(self._follow_changes())
         self._context.start_task(self._sample_revisions())
-        return self
 
-    async def _stop_updates(self) -> None:
+    def _is_closed(self) -> bool:
+        return self._context.has_ended()
+
+    async def _close_resource(self) -> None:
         self._context.cancel(ClosedError("the cache is closed"))
 
     async def _follow_changes(self) -> None:
@@ -178,3 +171,7 @@ class Cache:
         self._change_count += 1
         self._next_change.set()
         self._next_change = Flag()
+
+
+class Cache(BaseCache, BlockingResource):
+    pass

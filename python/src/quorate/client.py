@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import math
 import os
 import socket
-from collections.abc import Awaitable, Callable, Iterable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from typing import Generic, TypeVar
 
 from . import _etcd_pb2 as pb
 from ._cluster import Cluster
 from ._connection import Connection
 from ._context import Context, jitter
 from ._failover import Selector
+from ._interface import BlockingResource, Call, Resource, prepare_opening, run_as_call
 from ._lease import Lease
 from ._link import Link, Metadata
 from ._lock_queries import find_leader, list_free_locks
@@ -21,10 +23,10 @@ from ._registry import Registry
 from ._resolver import Resolver
 from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
-from .cache import Cache
+from .cache import BaseCache, Cache
 from .errors import ClosedError, DeadlineExceededError, LockHeldError
-from .lock import Lock
-from .session import Session
+from .lock import BaseLock, Lock
+from .session import BaseSession, Session
 from .transactions import (
     Condition,
     Delete,
@@ -41,15 +43,25 @@ from .transactions import (
     encode_prefix,
     encode_value,
 )
+from .watch import BaseWatch, Watch, open_change_buffer
 
 # It keeps a search for free locks within etcd's 128 operations per transaction.
 _NAMES_PER_READ = 32
 
 _Result = TypeVar("_Result")
+_Session = TypeVar("_Session", bound=BaseSession)
+_Lock = TypeVar("_Lock", bound=BaseLock)
+_Cache = TypeVar("_Cache", bound=BaseCache)
+_Watch = TypeVar("_Watch", bound=BaseWatch)
 
 
-class Client:
+class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
     """A connection to a cluster. Threads may share it, but processes may not. All times are in seconds."""
+
+    _session_type: type[_Session]
+    _lock_type: type[_Lock]
+    _cache_type: type[_Cache]
+    _watch_type: type[_Watch]
 
     def __init__(
         self,
@@ -64,7 +76,7 @@ class Client:
         request_timeout: float = 10,
         owner: str = "",
     ) -> None:
-        """Start the package's threads, connect and log in, or raise an error within request_timeout.
+        """Start the package's threads. The blocking client also connects and logs in, within request_timeout.
 
         Args:
             endpoints: Replicas or proxies, as HOST, HOST:PORT, a URL or unix:PATH. A string may list several.
@@ -79,109 +91,107 @@ class Client:
                 raise ValueError(f"{name} is {seconds!r}, expected a positive number of seconds")
         if password and not username:
             raise ValueError("password is set without a username")
-        addresses, is_https = parse_endpoints(endpoints)
-        tls_files = TLSFiles(ca_file, cert_file, key_file) if is_https or ca_file or cert_file or key_file else None
-        login = pb.LoginRequest(name=username, password=password)
-        self._runtime = get_runtime()
+        self._addresses, is_https = parse_endpoints(endpoints)
+        has_tls = is_https or ca_file or cert_file or key_file
+        self._tls_files = TLSFiles(ca_file, cert_file, key_file) if has_tls else None
+        self._login = pb.LoginRequest(name=username, password=password)
+        self._ttl = math.ceil(ttl)
         self._request_timeout = request_timeout
-        self._owner = owner or f"{socket.gethostname()} pid {os.getpid()}"
+        self._owner = encode_value(owner or f"{socket.gethostname()} pid {os.getpid()}")
+        self._runtime = get_runtime()
         self._context = Context()
-        resolver = Resolver(self._runtime.lookup_worker.submit_function)
+        self._finish_construction()
 
-        def open_link(address: str, cluster: Cluster) -> Link:
-            return Link(address, resolver, tls_files and tls_files.load_credentials(), cluster, self._context)
-
-        async def send_nothing(_link: Link, _metadata: Metadata) -> None:
-            pass
-
-        async def connect_client(context: Context) -> None:
-            self._context.add_parent(self._runtime.context)
-            self._connection = Connection(Selector(self._context, addresses, open_link), login)
-            self._registry = Registry(self._connection, self._context, math.ceil(ttl))
-            await self._connection.retry_attempts(context, send_nothing)
-
-        try:
-            self._run_request(connect_client)
-        except BaseException:
-            self._runtime.call_soon(lambda: self._context.cancel(ClosedError("the client did not connect")))
-            raise
-
-    def __enter__(self) -> Client:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        """Release all locks, close all sessions and stop all caches. In a forked child, do nothing."""
-
-        async def close_client(_: Context) -> None:
-            cause = ClosedError("the client is closed")
-            await self._registry.close(cause)
-            self._context.cancel(cause)
-
-        if not self._runtime.is_inherited() and not self._context.has_ended():
-            self._runtime.run_call(self._context, close_client)
-
-    def get_key(self, key: str) -> KeyValue | None:
+    @run_as_call
+    def get_key(self, key: str) -> Call[KeyValue | None]:
         """Read a key linearizably."""
         request = pb.RangeRequest(key=encode_key(key))
-        response = self._run_request(lambda context: self._connection.read_range(context, request))
-        return next(map(decode_key_value, response.key_values), None)
 
-    def list_keys(self, prefix: str) -> list[KeyValue]:
+        async def read_key(context: Context) -> KeyValue | None:
+            return next(map(decode_key_value, (await self._connection.read_range(context, request)).key_values), None)
+
+        return self._prepare_request(read_key)
+
+    @run_as_call
+    def list_keys(self, prefix: str) -> Call[list[KeyValue]]:
         """Read the keys that start with prefix, in order and at one revision."""
         key, range_end = encode_prefix(prefix)
-        key_values, _ = self._run_request(lambda context: self._bind_connection().read_pages(context, key, range_end))
-        return [decode_key_value(stored) for stored in key_values]
 
-    def put_key(self, key: str, value: bytes | str, lease_id: int = 0) -> int:
+        async def read_keys(context: Context) -> list[KeyValue]:
+            key_values, _ = await self._bind_connection().read_pages(context, key, range_end)
+            return [decode_key_value(stored) for stored in key_values]
+
+        return self._prepare_request(read_keys)
+
+    @run_as_call
+    def put_key(self, key: str, value: bytes | str, lease_id: int = 0) -> Call[int]:
         """Write a key and return the revision. The errors are those of run_transaction."""
-        return self.run_transaction(Put(key, value, lease_id)).revision
+        return self._prepare_transaction([Put(key, value, lease_id)], (), lambda response: response.header.revision)
 
-    def delete_key(self, key: str) -> None:
+    @run_as_call
+    def delete_key(self, key: str) -> Call[None]:
         """Delete a key if it exists. The errors are those of run_transaction."""
-        self.run_transaction(Delete(key))
+        return self._prepare_transaction([Delete(key)], (), lambda _: None)
 
-    def run_transaction(self, *operations: Operation, conditions: Iterable[Condition] = ()) -> TransactionResult:
+    @run_as_call
+    def run_transaction(self, *operations: Operation, conditions: Iterable[Condition] = ()) -> Call[TransactionResult]:
         """Apply operations atomically if all conditions hold. Only OutcomeUnknownError leaves the effect open."""
-        comparisons = list(map(encode_condition, conditions))
-        encoded = list(map(encode_operation, operations))
-        return decode_result(
-            self._run_request(lambda context: self._connection.send_transaction(context, comparisons, encoded))
-        )
+        return self._prepare_transaction(operations, conditions, decode_result)
 
-    def open_session(self) -> Session:
+    @run_as_call
+    def open_session(self) -> Call[_Session]:
         """Grant a lease that is renewed until the session is closed, for keys that must end with this process."""
 
-        async def grant_session(context: Context) -> Session:
+        async def grant_session(context: Context) -> _Session:
             lease = await self._registry.grant_lease(context, Lease)
-            return Session(self._runtime, lease, self._request_timeout, lease.id)
+            return self._session_type(self._runtime, lease, self._request_timeout, lease.id)
 
-        return self._runtime.run_call(self._context, grant_session, Session._release_ownership, self._request_timeout)
+        return prepare_opening(self._context, grant_session, self._request_timeout)
 
-    def open_cache(self, prefix: str) -> Cache:
+    @run_as_call
+    def open_cache(self, prefix: str) -> Call[_Cache]:
         """Read the keys that start with prefix, and follow their changes until the cache is closed."""
-        cache = Cache(self._runtime, self._connection, prefix)
-        return self._runtime.run_call(
-            self._context,
-            lambda context: cache._start_updates(context, self._context),
-            Cache._stop_updates,
-            self._request_timeout,
-        )
 
-    def acquire_lock(self, name: str, timeout: float | None = None) -> Lock:
+        async def start_cache(context: Context) -> _Cache:
+            cache = self._cache_type(self._runtime, self._connection, prefix)
+            await cache._start_updates(context, self._context)
+            return cache
+
+        return prepare_opening(self._context, start_cache, self._request_timeout)
+
+    @run_as_call
+    def open_watch(
+        self, key: str, *, is_prefix: bool = False, after_revision: int | None = None, include_existing: bool = False
+    ) -> Call[_Watch]:
+        """Follow the changes of key, or of the keys that start with it, after this call or else after after_revision.
+
+        With include_existing, the first change has the keys that exist at the start.
+        """
+        key_range = encode_prefix(key) if is_prefix else (encode_key(key), b"")
+        if after_revision is not None and (after_revision < 0 or include_existing):
+            raise ValueError(f"after_revision is {after_revision}, expected at least 0, and no include_existing")
+
+        async def start_watch(context: Context) -> _Watch:
+            buffer = await open_change_buffer(
+                self._bind_connection(), context, self._context, key_range, after_revision, include_existing
+            )
+            return self._watch_type(self._runtime, buffer)
+
+        return prepare_opening(self._context, start_watch, self._request_timeout)
+
+    @run_as_call
+    def acquire_lock(self, name: str, timeout: float | None = None) -> Call[_Lock]:
         """Wait for the lock in order of arrival, or raise DeadlineExceededError. After any error, it is not held."""
-        return self.acquire_leadership(name, self._owner, timeout)
+        return self._prepare_acquisition(encode_key(name), self._owner, timeout)
 
-    def try_lock(self, *names: str) -> Lock:
+    @run_as_call
+    def try_lock(self, *names: str) -> Call[_Lock]:
         """Take a random one of the free locks among names, or raise LockHeldError. A held lock costs no write."""
         if not names:
             raise ValueError("names is empty, expected at least one lock name")
         shuffled = jitter.sample(list(map(encode_key, names)), len(names))
-        value = encode_value(self._owner)
 
-        async def take_free_lock(context: Context) -> Lock:
+        async def take_free_lock(context: Context) -> _Lock:
             for start in range(0, len(shuffled), _NAMES_PER_READ):
                 with Context(context, timeout=self._request_timeout) as read_context:
                     free_names = await list_free_locks(
@@ -192,44 +202,119 @@ class Client:
                         contextlib.suppress(LockHeldError),
                         Context(context, timeout=self._request_timeout) as lock_context,
                     ):
-                        return await self._acquire_lock(lock_context, name, value, only_if_free=True)
+                        return await self._acquire_lock(lock_context, name, self._owner, only_if_free=True)
             raise LockHeldError(
                 f"the lock {names[0]!r} is held" if len(names) == 1 else f"all {len(names)} locks are held"
             )
 
-        return self._runtime.run_call(self._context, take_free_lock, Lock._release_ownership)
+        return prepare_opening(self._context, take_free_lock, None)
 
-    def acquire_leadership(self, name: str, value: bytes | str, timeout: float | None = None) -> Lock:
+    @run_as_call
+    def acquire_leadership(self, name: str, value: bytes | str, timeout: float | None = None) -> Call[_Lock]:
         """Wait until this candidate leads. An election is a lock whose key holds value, so closing the lock resigns."""
+        return self._prepare_acquisition(encode_key(name), encode_value(value), timeout)
+
+    @run_as_call
+    def get_leader(self, name: str) -> Call[KeyValue | None]:
+        """Return the key of the candidate that leads the election. Its create_revision is the fencing token."""
         encoded_name = encode_key(name)
-        encoded_value = encode_value(value)
+
+        async def read_leader(context: Context) -> KeyValue | None:
+            leader = await find_leader(self._connection, context, encoded_name)
+            return decode_key_value(leader) if leader else None
+
+        return self._prepare_request(read_leader)
+
+    @functools.cached_property
+    def _connection(self) -> Connection:
+        """Only the package's event loop may use it, and _registry."""
+        resolver = Resolver(self._runtime.lookup_worker.submit_function)
+
+        def open_link(address: str, cluster: Cluster) -> Link:
+            credentials = self._tls_files and self._tls_files.load_credentials()
+            return Link(address, resolver, credentials, cluster, self._context)
+
+        self._context.add_parent(self._runtime.context)
+        return Connection(Selector(self._context, self._addresses, open_link), self._login)
+
+    @functools.cached_property
+    def _registry(self) -> Registry:
+        return Registry(self._connection, self._context, self._ttl)
+
+    def _finish_construction(self) -> None:
+        pass
+
+    def _prepare_connection(self) -> Call[None]:
+        async def send_nothing(_link: Link, _metadata: Metadata) -> None:
+            pass
+
+        return self._prepare_request(lambda context: self._connection.retry_attempts(context, send_nothing))
+
+    @contextlib.contextmanager
+    def _close_after_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            self._start_close()
+            raise
+
+    def _is_closed(self) -> bool:
+        return self._context.has_ended()
+
+    async def _close_resource(self) -> None:
+        cause = ClosedError("the client is closed")
+        await self._registry.close(cause)
+        self._context.cancel(cause)
+
+    def _prepare_request(self, send_request: Callable[[Context], Awaitable[_Result]]) -> Call[_Result]:
+        return Call(self._context, send_request, timeout=self._request_timeout)
+
+    def _prepare_transaction(
+        self,
+        operations: Iterable[Operation],
+        conditions: Iterable[Condition],
+        decode_response: Callable[[pb.TxnResponse], _Result],
+    ) -> Call[_Result]:
+        comparisons = list(map(encode_condition, conditions))
+        encoded = list(map(encode_operation, operations))
+
+        async def send_transaction(context: Context) -> _Result:
+            return decode_response(await self._connection.send_transaction(context, comparisons, encoded))
+
+        return self._prepare_request(send_transaction)
+
+    def _prepare_acquisition(self, name: bytes, value: bytes, timeout: float | None) -> Call[_Lock]:
         if timeout is not None and not timeout > 0:
             raise ValueError(
                 f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait"
             )
 
-        async def wait_for_lock(context: Context) -> Lock:
+        async def wait_for_lock(context: Context) -> _Lock:
             try:
-                return await self._acquire_lock(context, encoded_name, encoded_value, only_if_free=False)
+                return await self._acquire_lock(context, name, value, only_if_free=False)
             except DeadlineExceededError as error:
                 raise DeadlineExceededError(
-                    f"{decode_key(encoded_name)!r} was not acquired within {timeout} s: {error}"
+                    f"{decode_key(name)!r} was not acquired within {timeout} s: {error}"
                 ) from None
 
-        return self._runtime.run_call(self._context, wait_for_lock, Lock._release_ownership, timeout)
-
-    def get_leader(self, name: str) -> KeyValue | None:
-        """Return the key of the candidate that leads the election. Its create_revision is the fencing token."""
-        encoded_name = encode_key(name)
-        leader = self._run_request(lambda context: find_leader(self._connection, context, encoded_name))
-        return decode_key_value(leader) if leader else None
-
-    def _run_request(self, send_request: Callable[[Context], Awaitable[_Result]]) -> _Result:
-        return self._runtime.run_call(self._context, send_request, timeout=self._request_timeout)
+        return prepare_opening(self._context, wait_for_lock, timeout)
 
     def _bind_connection(self) -> Connection:
         return self._connection.bind_cluster(self._connection.selector.current.cluster)
 
-    async def _acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> Lock:
+    async def _acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> _Lock:
         contender = await self._registry.acquire_lock(context, name, value, only_if_free)
-        return Lock(self._runtime, contender, self._request_timeout)
+        return self._lock_type(self._runtime, contender, self._request_timeout)
+
+
+class Client(BaseClient[Session, Lock, Cache, Watch], BlockingResource):
+    """The blocking client. close releases all its locks, and closes all its sessions, caches and watches."""
+
+    _session_type = Session
+    _lock_type = Lock
+    _cache_type = Cache
+    _watch_type = Watch
+
+    def _finish_construction(self) -> None:
+        with self._close_after_failure():
+            self._run_call(self._prepare_connection())

@@ -40,6 +40,10 @@ class CompactedError(QuorateError):
     """A watch cannot continue, because changes have left the history."""
 
 
+class SuspendedError(QuorateError):
+    """No renewal was confirmed in time, so the work must pause. wait_until_resumed tells whether it can continue."""
+
+
 class SessionEndedError(QuorateError):
     """The base class of the reasons for which a session or a lock ends."""
 
