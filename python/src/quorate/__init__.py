@@ -1,4 +1,4 @@
-"""Sessions, fenced locks, elections and a cache on Quorate 0.5 or later.
+"""Fenced locks, elections, semaphores, work queues, barriers, watches and caches on Quorate 0.5 or later.
 
 A lock ends before another holder can start, a call that fails leaves no lock behind,
 and a write that may have been applied is never repeated.
@@ -24,10 +24,11 @@ from .errors import (
     SuspendedError,
     UnsupportedServerError,
 )
-from .lock import Lock
+from .lock import Lock, Share
 from .session import Session
 from .transactions import Condition, Delete, Get, HasRevision, HasValue, KeyValue, Operation, Put, TransactionResult
 from .watch import Change, Watch
+from .work_queue import Item, Job, JobIterator, Submission, WorkQueue
 
 __all__ = [
     "Cache",
@@ -44,6 +45,9 @@ __all__ = [
     "HasRevision",
     "HasValue",
     "HistoryRolledBackError",
+    "Item",
+    "Job",
+    "JobIterator",
     "KeyValue",
     "LeaseEndedError",
     "LeaseUnconfirmedError",
@@ -57,10 +61,13 @@ __all__ = [
     "RequestError",
     "Session",
     "SessionEndedError",
+    "Share",
     "Snapshot",
+    "Submission",
     "SuspendedError",
     "TransactionResult",
     "UnsupportedServerError",
     "Watch",
+    "WorkQueue",
     "aio",
 ]

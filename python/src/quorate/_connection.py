@@ -126,6 +126,18 @@ class Connection:
 
         return await self.retry_attempts(context, send_attempt, is_repeatable)
 
+    async def send_idempotent_write(
+        self, context: Context, method: str, request: Message, response_type: type[Response]
+    ) -> Response:
+        """Repeat request until it succeeds. A failure after an unanswered attempt is an OutcomeUnknownError."""
+        try:
+            return await self.send_request(context, method, request, response_type, is_repeatable=False)
+        except OutcomeUnknownError:
+            try:
+                return await self.send_request(context, method, request, response_type)
+            except QuorateError as error:
+                raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
+
     async def send_small_request(
         self, context: Context, method: str, request: Message, response_type: type[Response]
     ) -> Response:

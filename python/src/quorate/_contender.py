@@ -1,17 +1,20 @@
-"""One acquisition of a lock, from Acquire to Release. The cluster decides who holds the lock."""
+"""One acquisition, from its first command to its release. The cluster decides who holds the lock."""
 
 from __future__ import annotations
 
+import abc
 import contextlib
+import dataclasses
+import enum
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._connection import describe_timeout
 from ._context import Context, Flag
 from ._key_watcher import KeyWatch, KeyWatcher
-from ._link import COORDINATION_SERVICE
+from ._link import COORDINATION_SERVICE, Response
 from ._lock_lease import LockLease
 from ._outcome import get_failure
 from ._ownership import START_FRACTION, Ownership
@@ -20,6 +23,7 @@ from .errors import (
     LeaseUnconfirmedError,
     LockHeldError,
     LockLostError,
+    OutcomeUnknownError,
     QuorateError,
     RequestError,
     SessionEndedError,
@@ -37,58 +41,122 @@ _HOLDER_WATCH_DELAY = 0.1
 _REJECTION_DELAY = 2.0
 
 
-class Contender(Ownership):
-    """The key NAME/<lease>, which waits for its lock or holds it.
+class _Departure(enum.Enum):
+    """The progress of a final command: Complete, or Transfer to another client. Each replaces the Release."""
 
-    One task sends its Acquire and later its Release, so a caller that gives up only has to call request_release.
+    NONE = enum.auto()
+    PENDING = enum.auto()
+    APPLIED = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+@dataclasses.dataclass(frozen=True)
+class ContenderServices:
+    """What the contenders of one cluster need from the Registry."""
+
+    key_watcher: KeyWatcher
+    grant_lease: Callable[[Context], Awaitable[LockLease]]
+    #: It makes the client end the contender at its deadline, and release it at close.
+    register_contender: Callable[[Contender], None]
+
+
+class Contender(Ownership):
+    """The key NAME/<lease>, which waits for its lock or holds it. Each subclass has the command that creates it.
+
+    One task sends that command and later the Release, so a caller that gives up only has to call request_release.
     """
 
-    def __init__(
-        self,
-        lease: LockLease,
-        request: coordination.AcquireRequest,
-        key_watcher: KeyWatcher,
-        grant_lease: Callable[[Context], Awaitable[LockLease]],
-    ) -> None:
+    #: Whether a caller that has not got the grant yet needs no error if the key is deleted.
+    queues_again_after_loss = False
+
+    def __init__(self, lease: LockLease, services: ContenderServices, name: bytes, reserved_names: list[bytes]) -> None:
         super().__init__(lease.connection, lease.cluster_context, lease.ttl, lease.send_time)
-        self.name: bytes = request.name
+        self.name = name
         self.key = b""
-        #: It is 0 until Acquire has returned the contender.
+        #: It is 0 until a response has shown the contender.
         self.token = 0
+        #: The keys of the held names, with their tokens. It is complete when wait_for_grant returns.
+        self.fences: list[coordination.Fence] = []
         self.state: int = _ABSENT
         #: A revision at which the contender was on its lease and not broken.
         self.verified_revision = 0
         self._lease = lease
-        self._key_watcher = key_watcher
-        self._grant_lease = grant_lease
+        self._services = services
+        self._key_watcher = services.key_watcher
+        self._reserved_names = reserved_names
+        self._watch: KeyWatch | None = None
         # The lease to which an unfinished Transfer may have moved the key.
         self._transfer_target: LockLease | None = None
-        self._transfer_ended: Flag | None = None
+        # It exists while a command that moves or deletes the key is in progress. There is one at a time.
+        self._command_ended: Flag | None = None
+        self._departure = _Departure.NONE
+        # The events that have arrived during a final command, which may be its own.
+        self._deferred_events: list[pb.KeyValue] = []
         # Why the release does not prove that the lock lasted until then.
         self._release_error: QuorateError | None = LeaseUnconfirmedError("the lock was not released")
         self._release_answered = Flag()
         self._has_own_lease = False
         lease.add_contender(self)
-        lease.reserved_names.add(self.name)
-        self.cluster_context.start_task(self._run_lifecycle(request))
+        lease.reserved_names.update(reserved_names)
+
+    @abc.abstractmethod
+    async def _join_queue(self) -> coordination.Contender:
+        """Create the contender. The result is empty if only_if_free has prevented that."""
+
+    async def _read_grant(self, context: Context) -> None:
+        """Learn what was granted, if no response or event has told that."""
+        self.fences = self.fences or [coordination.Fence(key=self.key, token=self.token)]
+
+    def _record_grant_event(self, stored: pb.KeyValue) -> None:
+        """Run for the event that ends the wait."""
+
+    def _is_unused(self, token: int) -> bool:
+        """Return is_unused for the Release of token."""
+        return False
+
+    def start_lifecycle(self) -> None:
+        self._services.register_contender(self)
+        self.cluster_context.start_task(self._run_lifecycle())
+
+    def get_stop_cause(self) -> QuorateError | None:
+        if self._departure is not _Departure.NONE:
+            return ClosedError("completed or transferred by its owner")
+        return super().get_stop_cause()
 
     def is_waiting(self) -> bool:
         return self.state == _WAITING
 
     def is_settled_on(self, lease: LockLease) -> bool:
         """Return whether the renewals and listings of lease apply to the contender."""
-        return self.token != 0 and self._lease is lease and not self._transfer_target and not self.context.has_ended()
+        return self.token != 0 and self._lease is lease and not self._command_ended and not self.context.has_ended()
 
     async def wait_for_grant(self, context: Context) -> None:
         """Return when the lock is held with a recent renewal. After an outage, its deadline may be near."""
         with Context(context, self.context) as wait_context:
-            while self.check_deadline() and not (self.state == _GRANTED and self.get_time_until(START_FRACTION) > 0):
-                self.changed.clear()
-                await wait_context.wait_for_flag(self.changed)
-                if cause := context.get_cause():
-                    raise describe_timeout(cause, "" if self.token else self.context.last_failure)
-        self.context.raise_if_ended()
+            await self._wait_until(context, wait_context, lambda: self.state == _GRANTED)
+            await self._read_grant(wait_context)
+            await self._wait_until(context, wait_context, lambda: self.get_time_until(START_FRACTION) > 0)
         self.max_suspension = 0
+
+    async def _wait_until(self, context: Context, wait_context: Context, condition: Callable[[], bool]) -> None:
+        while self.check_deadline() and not condition():
+            self.changed.clear()
+            await wait_context.wait_for_flag(self.changed)
+            if cause := context.get_cause():
+                raise describe_timeout(cause, "" if self.token else self.context.last_failure)
+        self.context.raise_if_ended()
+
+    async def _send_wait(self, context: Context) -> coordination.WaitResponse:
+        """Read the details of a grant that has happened."""
+        request = coordination.WaitRequest(key=self.key, token=self.token)
+        try:
+            method = COORDINATION_SERVICE + "Wait"
+            return await self.connection.send_request(context, method, request, coordination.WaitResponse)
+        except RequestError as error:
+            if get_failure(error).reason != coordination.Failure.REASON_CONTENDER_LOST:
+                raise
+            self.record_state(_BROKEN, 0)
+            raise self._build_loss_error(_BROKEN) from None
 
     def record_state(self, state: int, revision: int) -> None:
         """Record what a response, an event or a listing has shown at revision. They arrive in any order."""
@@ -108,11 +176,12 @@ class Contender(Ownership):
             return LockLostError(f"the lock {decode_key(self.name)!r} was broken")
         return LockLostError(f"the lock key {decode_key(self.key)!r} was deleted, or has left its lease")
 
-    async def _run_lifecycle(self, request: coordination.AcquireRequest) -> None:
+    async def _run_lifecycle(self) -> None:
         first_lease = self._lease
         first_epoch = first_lease.epoch
         try:
-            await self._send_acquire(request)
+            if not self.token:
+                await self._create_contender()
         except QuorateError as error:
             self.request_release(error)
         # Any unknown outcome on this lease may be that of an Acquire which is still on its way.
@@ -121,48 +190,63 @@ class Contender(Ownership):
         if self._has_own_lease:
             self._lease.context.cancel(self.context.get_cause() or ClosedError())
         await self.wait_until_work_stops()
-        if self._transfer_ended:
-            await self.cluster_context.wait_for_flag(self._transfer_ended)
+        await self._wait_for_command(self.cluster_context)
         if self._has_own_lease:
             # One commit deletes the key and all others of the lease, so the next holder sees none of them.
             self._lease.request_release(ClosedError("the lock was released"))
         if self._lease.release_context.has_ended():
             await self.cluster_context.wait_for_flag(self._lease.released)
-        if may_exist:
+        if may_exist and self._departure is not _Departure.APPLIED:
             await self._delete_key()
         self._release_answered.set()
-        first_lease.reserved_names.discard(self.name)
+        first_lease.reserved_names.difference_update(self._reserved_names)
         for lease in filter(None, (self._lease, self._transfer_target)):
             lease.remove_contender(self)
         self.released.set()
 
-    async def _send_acquire(self, request: coordination.AcquireRequest) -> None:
+    async def _create_contender(self) -> None:
         name = decode_key(self.name)
         try:
-            response = await self._lease.send_command(self.context, request, coordination.AcquireResponse)
+            stored = await self._join_queue()
         except RequestError as error:
             if get_failure(error).reason == coordination.Failure.REASON_KEY_EXISTS:
                 self._lease.is_shared = False
             if error.code != "PERMISSION_DENIED":
                 raise
-            advice = f"a lock needs read and write permission for the key {name!r} and the prefix {name + '/'!r}"
-            raise RequestError(error.code, f"{error}: {advice}") from None
-        if not response.HasField("contender"):
+            raise RequestError(error.code, f"{error}: {self._describe_permissions()}") from None
+        if not stored.token:
             raise LockHeldError(f"the lock {name!r} is held")
-        self.key = response.contender.key
-        self.token = response.contender.token
-        self.record_state(response.contender.state, response.contender.mod_revision)
-        self._watch_key(_HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
+        self._record_contender(stored)
+
+    def _describe_permissions(self) -> str:
+        return "a lock needs read and write permission for the key NAME and the prefix NAME/ of each of its names"
+
+    def _record_contender(self, stored: coordination.Contender, previous_watch: KeyWatch | None = None) -> None:
+        """Start to follow the key. previous_watch is that of the key's previous contender."""
+        self.key = stored.key
+        self.token = stored.token
+        self.record_state(stored.state, stored.mod_revision)
+        watch = self._create_watch()
+        if not previous_watch or not self._key_watcher.replace_watch(previous_watch, watch):
+            self._key_watcher.add_watch(watch, _HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
+        self._request_missed_renewal()
+
+    def _request_missed_renewal(self) -> None:
         if self.send_time < self._lease.send_time:
-            # The contender has missed a renewal during its Acquire.
+            # The contender has missed a renewal during its command.
             self._lease.request_listing()
 
-    def _watch_key(self, delay: float) -> None:
-        watch = KeyWatch(self.context, self.key, self.verified_revision, self._handle_event, self._handle_watch_end)
-        self._key_watcher.add_watch(watch, delay)
+    def _create_watch(self) -> KeyWatch:
+        self._watch = KeyWatch(
+            self.context, self.key, self.verified_revision, self._handle_event, self._handle_watch_end
+        )
+        return self._watch
 
     def _handle_event(self, stored: pb.KeyValue) -> None:
         if stored.mod_revision <= self.verified_revision:
+            return
+        if self._departure is _Departure.PENDING:
+            self._deferred_events.append(stored)
             return
         lease_ids = [lease.id for lease in (self._lease, self._transfer_target) if lease]
         if stored.create_revision != self.token or stored.lease_id not in lease_ids:
@@ -170,6 +254,9 @@ class Contender(Ownership):
         elif stored.contender_state == _ABSENT:
             self._lease.request_listing()
         else:
+            # A later version may have the value of a user's put.
+            if self.is_waiting() and stored.contender_state == _GRANTED and stored.version == 2:
+                self._record_grant_event(stored)
             self.record_state(stored.contender_state, stored.mod_revision)
 
     def _handle_watch_end(self, refusal: RequestError | None) -> None:
@@ -184,7 +271,8 @@ class Contender(Ownership):
             previous_revision = self.verified_revision
             await self.context.wait_for_flag(self._lease.request_listing())
             # After a rejected listing, the new watch would end as the previous one has.
-            self._watch_key(0 if self.verified_revision > previous_revision else _REJECTION_DELAY)
+            delay = 0 if self.verified_revision > previous_revision else _REJECTION_DELAY
+            self._key_watcher.add_watch(self._create_watch(), delay)
 
     async def _delete_key(self) -> None:
         """Release the contender, or else let its lease end when no other lock needs it."""
@@ -209,21 +297,27 @@ class Contender(Ownership):
     async def _send_release(self) -> None:
         context = self.cluster_context
         lease = self._lease
-        if not self.token:
-            await lease.send_command(context, coordination.RaiseEpochRequest(), coordination.RaiseEpochResponse)
-            listed, _ = await self.connection.list_contenders(context, self.name, lease.id)
-            if not listed:
+        token = self.token
+        if not token or self._departure is _Departure.UNKNOWN:
+            stored, _ = await self._find_contender(context)
+            if not stored.token:
                 return
-            self.key = listed[0].key
-            self.token = listed[0].token
+            self.key = stored.key
+            token = stored.token
         first_epoch = lease.epoch
-        request = coordination.ReleaseRequest(key=self.key, token=self.token)
+        request = coordination.ReleaseRequest(key=self.key, token=token, is_unused=self._is_unused(token))
         state = (await lease.send_command(context, request, coordination.ReleaseResponse)).previous_state
         if state == _ABSENT and lease.epoch != first_epoch:
             is_released = await self._is_own_removal(lease.context)
             self._answer_release(None if is_released else LeaseUnconfirmedError("the response to the release was lost"))
         else:
             self._answer_release(None if state == _GRANTED else self._build_loss_error(state))
+
+    async def _find_contender(self, context: Context) -> tuple[coordination.Contender, int]:
+        """Fence the unanswered commands. Return the lease's contender for name, or an empty one, and the revision."""
+        await self._lease.send_command(context, coordination.RaiseEpochRequest(), coordination.RaiseEpochResponse)
+        listed, revision = await self.connection.list_contenders(context, self.name, self._lease.id)
+        return next(iter(listed), coordination.Contender()), revision
 
     async def _is_own_removal(self, context: Context) -> bool:
         """Return whether only an unanswered command of this contender can have removed it from its lease."""
@@ -244,9 +338,9 @@ class Contender(Ownership):
         return False
 
     async def confirm_ownership(self, context: Context) -> None:
-        if self._transfer_ended:
+        if self._command_ended:
             # A Release would not find a key that has just moved.
-            await context.wait_for_flag(self._transfer_ended)
+            await self._wait_for_command(context)
             context.raise_if_ended()
             self.context.raise_if_ended()
         if self._has_own_lease:
@@ -267,20 +361,24 @@ class Contender(Ownership):
             raise self._release_error
 
     async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
-        is_held = pb.Compare(target=pb.Compare.CREATE_REVISION, key=self.key, create_revision=self.token)
-        response = await self.connection.send_transaction(context, [is_held], operations)
+        conditions = [
+            pb.Compare(target=pb.Compare.CREATE_REVISION, key=fence.key, create_revision=fence.token)
+            for fence in self.fences
+        ]
+        response = await self.connection.send_transaction(context, conditions, operations)
         if not response.succeeded:
             self.record_state(_ABSENT, 0)
             raise self._build_loss_error(_ABSENT)
         return response
 
     async def proclaim_value(self, context: Context, value: bytes) -> None:
-        if self._transfer_ended:
-            await context.wait_for_flag(self._transfer_ended)
-        request = coordination.ProclaimRequest(key=self.key, token=self.token, value=value)
+        await self._wait_for_command(context)
+        request = coordination.ProclaimRequest(key=self.fences[0].key, token=self.fences[0].token, value=value)
         lease = self._lease
         try:
-            response = await lease.send_command(context, request, coordination.ProclaimResponse, is_repeatable=False)
+            response = await lease.send_command(
+                context, request, coordination.ProclaimResponse, is_repeatable=False, ends_at_failover=False
+            )
         except RequestError as error:
             reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
             if get_failure(error).reason not in reasons:
@@ -298,14 +396,14 @@ class Contender(Ownership):
         try:
             with Context(context, self.context) as move_context:
                 while not self._has_own_lease and self.check_deadline():
-                    if self._transfer_ended:
-                        await move_context.wait_for_flag(self._transfer_ended)
+                    if self._command_ended:
+                        await self._wait_for_command(move_context)
                         move_context.raise_if_ended()
-                    elif self._lease.contenders == {self}:
+                    elif self._lease.contenders == {self} and not self._lease.is_session:
                         self._lease.is_shared = False
                         self._has_own_lease = True
                     else:
-                        self._start_transfer(await self._grant_lease(move_context))
+                        self._start_transfer(await self._services.grant_lease(move_context))
         except QuorateError:
             if self.check_deadline():
                 raise
@@ -314,16 +412,16 @@ class Contender(Ownership):
 
     def _start_transfer(self, target: LockLease) -> None:
         """Let a background task move the key, since an interrupted Transfer would leave its lease unknown."""
-        if self._has_own_lease or self._transfer_ended or self.context.has_ended():
+        if self._has_own_lease or self._command_ended or self.context.has_ended():
             target.request_release(ClosedError("the lease has no locks"))
             return
         target.is_shared = False
         target.add_contender(self)
         self._transfer_target = target
-        self._transfer_ended = Flag()
-        self.context.start_task(self._transfer_key(target, self._transfer_ended))
+        self._command_ended = Flag()
+        self.context.start_task(self._transfer_key(target))
 
-    async def _transfer_key(self, target: LockLease, ended: Flag) -> None:
+    async def _transfer_key(self, target: LockLease) -> None:
         source = self._lease
         self.send_time = min(self.send_time, target.send_time)
         request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id)
@@ -344,4 +442,91 @@ class Contender(Ownership):
             source.remove_contender(self)
             self.record_state(listed[0].state, revision)
             self.extend_deadline(send_time)
-        ended.set()
+        self._end_command()
+
+    async def _wait_for_command(self, context: Context) -> None:
+        while self._command_ended and not context.has_ended():
+            await context.wait_for_flag(self._command_ended)
+
+    def _end_command(self) -> None:
+        assert self._command_ended
+        self._command_ended.set()
+        self._command_ended = None
+
+    async def transfer_to_lease(self, context: Context, lease_id: int) -> None:
+        async with self._leave_lease(context):
+            if lease_id == self._lease.id:
+                raise ValueError(f"lease_id is {lease_id}, which is the lock's own lease")
+            request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=lease_id)
+            await self._send_final_command(context, request, coordination.TransferResponse)
+
+    @contextlib.asynccontextmanager
+    async def _leave_lease(self, context: Context) -> AsyncIterator[None]:
+        """Run a block that calls _send_final_command. The contender ends, unless the command has certainly failed."""
+        await self._wait_for_command(context)
+        context.raise_if_ended()
+        if not self.check_deadline():
+            self.context.raise_if_ended()
+        self._command_ended = Flag()
+        self._departure = _Departure.PENDING
+        try:
+            yield
+            self._departure = _Departure.APPLIED
+        except OutcomeUnknownError:
+            self._departure = _Departure.UNKNOWN
+            raise
+        finally:
+            self._end_command()
+            if self._departure is _Departure.PENDING:
+                self._cancel_departure()
+            else:
+                self.request_release(ClosedError("completed or transferred by its owner"))
+
+    def _cancel_departure(self) -> None:
+        """Catch up with what has happened during the failed command."""
+        self._departure = _Departure.NONE
+        if cause := self.get_stop_cause():
+            self._run_stop_callbacks(cause)
+        while self._deferred_events:
+            self._handle_event(self._deferred_events.pop(0))
+        self._request_missed_renewal()
+
+    async def _send_final_command(
+        self,
+        context: Context,
+        request: coordination.CompleteRequest | coordination.TransferRequest,
+        response_type: type[Response],
+    ) -> Response | coordination.Contender:
+        """Apply request once. If its response was lost, return the lease's new contender for name, or an empty one."""
+        # A large command on a narrow network would be canceled for ever, so only the first attempt can be.
+        ends_at_failover = True
+        while True:
+            try:
+                return await self._lease.send_command(
+                    context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
+                )
+            except OutcomeUnknownError as error:
+                if stored := await self._resolve_final_command(context, error):
+                    return stored
+                ends_at_failover = False
+            except RequestError as error:
+                if get_failure(error).reason == coordination.Failure.REASON_CONTENDER_LOST:
+                    self.record_state(_ABSENT, 0)
+                    raise self._build_loss_error(_ABSENT) from None
+                raise self._lease.context.get_cause() or error from None
+
+    async def _resolve_final_command(
+        self, context: Context, unknown_outcome: OutcomeUnknownError
+    ) -> coordination.Contender | None:
+        """Return None if the command was not applied, and can no longer be. Raise if the cluster cannot tell."""
+        try:
+            stored, revision = await self._find_contender(context)
+        except QuorateError:
+            raise unknown_outcome from None
+        if stored.token == self.token:
+            self.record_state(stored.state, revision)
+            return None
+        # Only claim_next can have created the key again.
+        if stored.token or await self._is_own_removal(context):
+            return stored
+        raise unknown_outcome from None

@@ -14,6 +14,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast
 
 from ._context import Context
 from ._runtime import Runtime
+from .errors import DeadlineExceededError
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -56,6 +57,28 @@ class Resource(Interface, abc.ABC):
         """Close the object in the background. It does not block, so a finalizer may call it."""
         if self._needs_close():
             self._runtime.call_soon(lambda: Context().start_task(self._close_resource()))
+
+
+def prepare_wait(
+    parent: Context, wait_for_grant: Callable[[Context], Awaitable[_Resource]], name: str, timeout: float | None
+) -> Call[_Resource]:
+    """Return prepare_opening of a wait for the lock or the queue name."""
+    check_timeout(timeout)
+
+    async def describe_failure(context: Context) -> _Resource:
+        try:
+            return await wait_for_grant(context)
+        except DeadlineExceededError as error:
+            raise DeadlineExceededError(f"{name!r} was not acquired within {timeout} s: {error}") from None
+
+    return prepare_opening(parent, describe_failure, timeout)
+
+
+def check_timeout(timeout: float | None) -> None:
+    if timeout is not None and not timeout > 0:
+        raise ValueError(
+            f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait"
+        )
 
 
 def prepare_opening(

@@ -68,11 +68,25 @@ class KeyWatcher:
         if delay:
             asyncio.get_running_loop().call_later(delay, self.add_watch, watch, 0)
             return
-        self._watches[watch] = lambda _: self._remove_watch(watch)
-        watch.context.add_callback(self._watches[watch])
+        self._register_watch(watch)
         self._has_watch.set()
         if self._stream:
             self._stream.add_request(watch)
+
+    def replace_watch(self, previous: KeyWatch, watch: KeyWatch) -> bool:
+        """Pass the further events of previous to watch, without a request. Return False if the server lacks previous."""
+        if not self._stream or previous not in self._stream.watch_ids or watch.context.has_ended():
+            return False
+        watch_id = self._stream.watch_ids.pop(previous)
+        self._stream.watch_ids[watch] = watch_id
+        self._stream.watches[watch_id] = watch
+        self._register_watch(watch)
+        self._remove_watch(previous)
+        return True
+
+    def _register_watch(self, watch: KeyWatch) -> None:
+        self._watches[watch] = lambda _: self._remove_watch(watch)
+        watch.context.add_callback(self._watches[watch])
 
     def _remove_watch(self, watch: KeyWatch) -> None:
         if callback := self._watches.pop(watch, None):
@@ -152,7 +166,7 @@ class KeyWatcher:
         elif not response.events:
             watch.revision = max(watch.revision, response.header.revision)
         for event in response.events:
-            watch.revision = event.key_value.mod_revision
+            watch.revision = max(watch.revision, event.key_value.mod_revision)
             watch.handle_event(event.key_value)
 
     def _handle_cancellation(self, stream: _Stream, watch: KeyWatch, response: pb.WatchResponse) -> None:

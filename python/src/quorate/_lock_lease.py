@@ -19,9 +19,15 @@ if TYPE_CHECKING:
 
 # One page of ListContenders.
 _MAX_CONTENDER_COUNT = 1000
+#: A contender that reserves this name has the lease to itself. No lock has an empty name.
+ALL_NAMES = b""
 
 Command = (
     coordination.AcquireRequest
+    | coordination.AcquireAllRequest
+    | coordination.AcquireAnyRequest
+    | coordination.ClaimRequest
+    | coordination.CompleteRequest
     | coordination.ReleaseRequest
     | coordination.ProclaimRequest
     | coordination.TransferRequest
@@ -40,6 +46,8 @@ class LockLease(Lease):
         self.epoch = 1
         #: Whether it takes further contenders.
         self.is_shared = True
+        #: Whether it belongs to a Session, and so outlasts the contenders that were transferred to it.
+        self.is_session = False
         #: The contenders that are attached to it or may be, until their release has ended.
         self.contenders: set[Contender] = set()
         #: The names whose key NAME/<id> is in use. A contender keeps its key when it moves to another lease.
@@ -50,8 +58,12 @@ class LockLease(Lease):
         self.context.add_callback(self._end_contenders)
         cluster_context.start_task(self._run_listings())
 
-    def can_take(self, name: bytes) -> bool:
-        has_space = name not in self.reserved_names and len(self.contenders) < _MAX_CONTENDER_COUNT
+    def can_take(self, names: list[bytes]) -> bool:
+        if ALL_NAMES in self.reserved_names or (names == [ALL_NAMES] and self.reserved_names):
+            return False
+        has_space = (
+            self.reserved_names.isdisjoint(names) and len(self.reserved_names) + len(names) <= _MAX_CONTENDER_COUNT
+        )
         return has_space and self.is_shared and self.check_deadline() and not self.is_suspended
 
     def get_max_suspension(self) -> float:
@@ -65,7 +77,7 @@ class LockLease(Lease):
 
     def remove_contender(self, contender: Contender) -> None:
         self.contenders.discard(contender)
-        if not self.contenders and (not self.is_shared or self.context.has_ended()):
+        if not self.contenders and not self.is_session and (not self.is_shared or self.context.has_ended()):
             self.request_release(ClosedError("the lease has no locks"))
 
     def _end_contenders(self, cause: QuorateError) -> None:
@@ -73,7 +85,7 @@ class LockLease(Lease):
             contender.report_loss(cause)
 
     def prepare_renewal(self) -> None:
-        if not self.contenders and not self._was_used:
+        if not self.contenders and not self._was_used and not self.is_session:
             self.request_release(ClosedError("the lease has no locks"))
         self._was_used = False
         # Renewals have another connection, so only a probe shows that the server of a waiter's watch is frozen.
@@ -123,7 +135,12 @@ class LockLease(Lease):
                 contender.extend_deadline(send_time)
 
     async def send_command(
-        self, context: Context, request: Command, response_type: type[Response], is_repeatable: bool = True
+        self,
+        context: Context,
+        request: Command,
+        response_type: type[Response],
+        is_repeatable: bool = True,
+        ends_at_failover: bool = True,
     ) -> Response:
         """Send request with the lease's epoch. After a success, no earlier attempt of any command can take effect."""
         method = COORDINATION_SERVICE + type(request).__name__.removesuffix("Request")
@@ -132,7 +149,7 @@ class LockLease(Lease):
         async def send_attempt(link: Link, metadata: Metadata) -> Response:
             request.epoch = self.epoch
             try:
-                if is_repeatable:
+                if ends_at_failover:
                     return await self.connection.call_until_failover(
                         context, link, method, request, response_type, metadata
                     )

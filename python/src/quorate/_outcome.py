@@ -84,3 +84,7 @@ def is_transient(error: RequestError) -> bool:
 def is_definite(error: RequestError) -> bool:
     """Return whether error is a rejection that a further attempt would get too."""
     return error.code not in _UNKNOWN_CODES and not is_overload(error)
+
+
+def is_compaction(error: RequestError) -> bool:
+    return error.code == "OUT_OF_RANGE" and error.message.endswith("required revision has been compacted")

@@ -52,6 +52,9 @@ class Ownership(abc.ABC):
 
     def get_stop_cause(self) -> QuorateError | None:
         """Return why the work may not continue. Any thread may call it. The end of the context is final."""
+        return self._compare_deadline()
+
+    def _compare_deadline(self) -> QuorateError | None:
         remaining_time = self.get_time_until(STOP_FRACTION)
         if remaining_time <= 0 and remaining_time + self.get_max_suspension() <= 0:
             self.context.record_cause(LeaseUnconfirmedError(_UNCONFIRMED_MESSAGE))
@@ -61,7 +64,7 @@ class Ownership(abc.ABC):
         """Run the callbacks of an end or a suspension that is due. Return False if the context has ended."""
         if self.get_time_until(STOP_FRACTION) > 0 and not self.context.has_ended():
             return True
-        cause = self.get_stop_cause()
+        cause = self._compare_deadline()
         if cause and not isinstance(cause, SuspendedError):
             self.context.cancel(cause)
         elif cause and not self.is_suspended:

@@ -3,21 +3,23 @@
 from __future__ import annotations
 
 import dataclasses
+from collections.abc import Callable
 from typing import TypeVar
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._cluster import Cluster
 from ._connection import Connection
-from ._contender import Contender
+from ._contender import Contender, ContenderServices
+from ._contender_forms import AdoptedContender
 from ._context import Context, Flag, read_clock
 from ._key_watcher import KeyWatcher
-from ._lease import Lease
 from ._link import LEASE_SERVICE, Link, Metadata
 from ._lock_lease import LockLease
 from ._outcome import get_failure
 from ._ownership import Ownership
 from ._renewer import Renewer
+from ._watch import wait_for_event
 from .errors import (
     ClosedError,
     ClusterChangedError,
@@ -26,18 +28,19 @@ from .errors import (
     LockLostError,
     QuorateError,
 )
+from .transactions import decode_key, encode_prefix
 
 # How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
 _MAX_WITHDRAWAL_WAIT = 1.0
 
-_Lease = TypeVar("_Lease", bound=Lease)
+_Contender = TypeVar("_Contender", bound=Contender)
 
 
 @dataclasses.dataclass(frozen=True)
 class _ClusterServices:
     connection: Connection
     renewer: Renewer
-    key_watcher: KeyWatcher
+    contender_services: ContenderServices
 
 
 def _should_queue_again(contender: Contender, error: BaseException) -> bool:
@@ -46,9 +49,21 @@ def _should_queue_again(contender: Contender, error: BaseException) -> bool:
         return True
     if contender.is_suspended and isinstance(error, LeaseEndedError | LockLostError):
         return True
+    if contender.queues_again_after_loss and isinstance(error, LockLostError):
+        return True
     if contender.token:
         return contender.state == coordination.CONTENDER_STATE_BROKEN
     return isinstance(error, LeaseEndedError) or get_failure(error).reason == coordination.Failure.REASON_KEY_EXISTS
+
+
+async def _wait_for_grant(context: Context, contender: Contender) -> None:
+    try:
+        await contender.wait_for_grant(context)
+    except BaseException:
+        # The caller has started no work, so the lock is released at once.
+        contender.request_release(ClosedError("the lock was not acquired"))
+        await contender.wait_for_release(read_clock(), _MAX_WITHDRAWAL_WAIT)
+        raise
 
 
 class Registry:
@@ -63,9 +78,7 @@ class Registry:
         self._shared_leases: dict[LockLease, None] = {}
         self._pending_grant: Flag | None = None
 
-    async def grant_lease(
-        self, context: Context, lease_type: type[_Lease], connection: Connection | None = None
-    ) -> _Lease:
+    async def grant_lease(self, context: Context, connection: Connection | None = None) -> LockLease:
         async def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
             send_time = read_clock()
             request = pb.GrantRequest(ttl=self._ttl)
@@ -79,7 +92,7 @@ class Registry:
         response, send_time, cluster = await (connection or self._connection).retry_attempts(context, send_grant)
         self._open_context.raise_if_ended()
         services = self._get_services(cluster)
-        lease = lease_type(services.connection, cluster.context, response, send_time)
+        lease = LockLease(services.connection, cluster.context, response, send_time)
         services.renewer.add_lease(lease)
         self._track_ownership(lease)
         return lease
@@ -87,67 +100,89 @@ class Registry:
     def _get_services(self, cluster: Cluster) -> _ClusterServices:
         if cluster.context not in self._services:
             connection = self._connection.bind_cluster(cluster)
-            key_watcher = KeyWatcher(connection, cluster.context)
-            self._services[cluster.context] = _ClusterServices(connection, Renewer(connection, cluster), key_watcher)
+            renewer = Renewer(connection, cluster)
+
+            def register_contender(contender: Contender) -> None:
+                renewer.add_ownership(contender)
+                self._track_ownership(contender)
+
+            contender_services = ContenderServices(
+                KeyWatcher(connection, cluster.context),
+                lambda context: self.grant_lease(context, connection),
+                register_contender,
+            )
+            self._services[cluster.context] = _ClusterServices(connection, renewer, contender_services)
         return self._services[cluster.context]
 
     def _track_ownership(self, ownership: Ownership) -> None:
         self._ownerships.add(ownership)
         ownership.released.callbacks.add(lambda: self._ownerships.discard(ownership))
 
-    async def acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> Contender:
-        """Return a granted contender. Queue again if one outlasts its deadline or the cluster."""
+    async def acquire_contender(
+        self,
+        context: Context,
+        reserved_names: list[bytes],
+        create_contender: Callable[[LockLease, ContenderServices], _Contender],
+        contender: _Contender | None = None,
+    ) -> _Contender:
+        """Return a granted contender, beginning with the given one. Queue again if one outlasts its lease or cluster."""
         while True:
-            self._open_context.raise_if_ended()
-            lease = await self._choose_lease(context, name)
-            services = self._services[lease.cluster_context]
-            request = coordination.AcquireRequest(
-                name=name, value=value, only_if_free=only_if_free, checks_loss_revision=True
-            )
+            if not contender:
+                self._open_context.raise_if_ended()
+                lease = await self._choose_lease(context, reserved_names)
+                contender = create_contender(lease, self._services[lease.cluster_context].contender_services)
+                contender.start_lifecycle()
             is_login_skipped = self._connection.is_login_skipped()
-            contender = self._start_contender(lease, request, services)
             try:
-                await contender.wait_for_grant(context)
+                await _wait_for_grant(context, contender)
                 return contender
-            except BaseException as error:
-                # The caller has started no work, so the lock is released at once.
-                contender.request_release(ClosedError("the lock was not acquired"))
-                await contender.wait_for_release(read_clock(), _MAX_WITHDRAWAL_WAIT)
+            except QuorateError as error:
+                has_logged_in = False
                 if is_login_skipped and isinstance(error, LockLostError):
                     # Once auth is enabled, the cluster deletes a waiter without a user. A read makes the client log in.
-                    await self._connection.list_contenders(context, name, limit=1)
-                    if not self._connection.is_login_skipped():
-                        continue
-                if not _should_queue_again(contender, error):
+                    await self._connection.list_contenders(context, contender.name, limit=1)
+                    has_logged_in = not self._connection.is_login_skipped()
+                if not has_logged_in and not _should_queue_again(contender, error):
                     raise
+            contender = None
 
-    def _start_contender(
-        self, lease: LockLease, request: coordination.AcquireRequest, services: _ClusterServices
-    ) -> Contender:
-        contender = Contender(
-            lease,
-            request,
-            services.key_watcher,
-            lambda context: self.grant_lease(context, LockLease, services.connection),
+    async def adopt_contender(self, context: Context, lease: LockLease, name: bytes) -> Contender:
+        """Wait until a contender for name has been transferred to lease, and return it when it is granted."""
+        with Context(context, lease.context) as wait_context:
+            while True:
+                send_time = lease.send_time
+                listed, revision = await lease.connection.list_contenders(wait_context, lease_id=lease.id)
+                wait_context.raise_if_ended()
+                if name in lease.reserved_names:
+                    raise ValueError(f"the session has already adopted {decode_key(name)!r}")
+                if first := next((stored for stored in listed if stored.name == name), None):
+                    break
+                key_range = encode_prefix(decode_key(name) + "/")
+                await wait_for_event(
+                    lease.connection, wait_context, key_range, revision, lambda stored: stored.lease_id == lease.id
+                )
+        members = [first, *(stored for stored in listed if stored.token == first.token and stored.name != name)]
+        contender = AdoptedContender(
+            members, send_time, lease, self._services[lease.cluster_context].contender_services
         )
-        services.renewer.add_ownership(contender)
-        self._track_ownership(contender)
+        contender.start_lifecycle()
+        await _wait_for_grant(context, contender)
         return contender
 
-    def _find_lease(self, name: bytes) -> LockLease | None:
-        return next((lease for lease in list(self._shared_leases) if lease.can_take(name)), None)
+    def _find_lease(self, names: list[bytes]) -> LockLease | None:
+        return next((lease for lease in list(self._shared_leases) if lease.can_take(names)), None)
 
-    async def _choose_lease(self, context: Context, name: bytes) -> LockLease:
-        """Return a lease that can take name. Concurrent first acquisitions wait for one grant, and share its lease."""
+    async def _choose_lease(self, context: Context, names: list[bytes]) -> LockLease:
+        """Return a lease that can take names. Concurrent first acquisitions wait for one grant, and share its lease."""
         context.raise_if_ended()
-        if self._pending_grant and not self._find_lease(name):
+        if self._pending_grant and not self._find_lease(names):
             await context.wait_for_flag(self._pending_grant)
-        if lease := self._find_lease(name):
+        if lease := self._find_lease(names):
             return lease
         grant_ended = Flag()
         self._pending_grant = grant_ended
         try:
-            granted = await self.grant_lease(context, LockLease)
+            granted = await self.grant_lease(context)
         finally:
             grant_ended.set()
         self._shared_leases[granted] = None

@@ -10,7 +10,7 @@ from ._connection import Connection
 from ._context import Context, Flag
 from ._link import Link, Metadata
 from ._outcome import is_overload
-from .errors import CompactedError, RequestError
+from .errors import ClosedError, CompactedError, QuorateError, RequestError
 
 PROGRESS_INTERVAL = 1.0
 
@@ -95,6 +95,31 @@ class Watcher:
         if changes or response.header.revision >= self.revision:
             self.revision = changes[-1].mod_revision if changes else response.header.revision
             handle_changes(changes)
+
+
+async def wait_for_event(
+    connection: Connection,
+    context: Context,
+    key_range: tuple[bytes, bytes],
+    revision: int,
+    is_expected: Callable[[pb.KeyValue], bool],
+) -> bool:
+    """Return True at the first expected event after revision, or False if the history no longer has all events."""
+    is_found = False
+
+    def handle_changes(changes: list[pb.KeyValue]) -> None:
+        nonlocal is_found
+        if any(map(is_expected, changes)):
+            is_found = True
+            watch_context.cancel(ClosedError("the event has arrived"))
+
+    with Context(context) as watch_context:
+        try:
+            await Watcher(connection, *key_range, revision).follow_changes(watch_context, handle_changes)
+        except QuorateError as error:
+            if not is_found and not isinstance(error, CompactedError):
+                raise
+    return is_found
 
 
 def build_cancellation_error(response: pb.WatchResponse) -> RequestError:

@@ -12,7 +12,7 @@ import sys
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
-from ._interface import AsyncResource, Call
+from ._interface import AsyncInterface, AsyncResource, Call
 from ._ownership import Ownership
 from ._runtime import Runtime
 from .cache import BaseCache
@@ -21,8 +21,9 @@ from .errors import ClosedError, QuorateError, SessionEndedError, SuspendedError
 from .lock import BaseLock
 from .session import BaseSession
 from .watch import BaseWatch, Change
+from .work_queue import BaseJob, BaseJobIterator, BaseWorkQueue
 
-__all__ = ["Cache", "Client", "Lock", "Session", "Watch"]
+__all__ = ["Cache", "Client", "Job", "JobIterator", "Lock", "Session", "Watch", "WorkQueue"]
 
 _Session = TypeVar("_Session", bound="Session")
 
@@ -74,7 +75,7 @@ class Session(BaseSession, AsyncResource):
             scope = next(scope for scope in reversed(self._scopes) if not scope.handles_suspension)
             self._scopes.remove(scope)
             scope.raise_cause(error_type)
-            if not error_type and not self._runtime.is_inherited():
+            if not error_type and self._needs_confirmation():
                 await self._run_call(Call(self._ownership.cluster_context, self._confirm_ownership))
         finally:
             if error_type is GeneratorExit:
@@ -150,13 +151,34 @@ class Watch(BaseWatch, AsyncResource):
         return change
 
 
-class Client(BaseClient[Session, Lock, Cache, Watch], AsyncResource):
+class Job(BaseJob, Session):
+    pass
+
+
+class JobIterator(BaseJobIterator[Job], AsyncResource):
+    def __aiter__(self) -> JobIterator:
+        return self
+
+    async def __anext__(self) -> Job:
+        try:
+            return await self._run_call(self._prepare_next_job())
+        except ClosedError:
+            raise StopAsyncIteration from None
+
+
+class WorkQueue(BaseWorkQueue[Job, JobIterator], AsyncInterface):
+    _job_type = Job
+    _iterator_type = JobIterator
+
+
+class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], AsyncResource):
     """The constructor only checks its arguments. `async with`, or else the first call, connects and logs in."""
 
     _session_type = Session
     _lock_type = Lock
     _cache_type = Cache
     _watch_type = Watch
+    _work_queue_type = WorkQueue
 
     async def __aenter__(self) -> Client:
         with self._close_after_failure():

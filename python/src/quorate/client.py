@@ -8,24 +8,28 @@ import math
 import os
 import socket
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
+from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._cluster import Cluster
 from ._connection import Connection
+from ._contender import Contender, ContenderServices
+from ._contender_forms import AnyContender, GroupContender, LockContender, NameSet
 from ._context import Context, jitter
 from ._failover import Selector
-from ._interface import BlockingResource, Call, Resource, prepare_opening, run_as_call
-from ._lease import Lease
-from ._link import Link, Metadata
+from ._interface import BlockingResource, Call, Resource, check_timeout, prepare_opening, prepare_wait, run_as_call
+from ._link import COORDINATION_SERVICE, Link, Metadata
+from ._lock_lease import ALL_NAMES, LockLease
 from ._lock_queries import find_leader, list_free_locks
 from ._registry import Registry
 from ._resolver import Resolver
 from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
+from ._watch import wait_for_event
 from .cache import BaseCache, Cache
-from .errors import ClosedError, DeadlineExceededError, LockHeldError
-from .lock import BaseLock, Lock
+from .errors import ClosedError, LockHeldError
+from .lock import BaseLock, Lock, Share, encode_share
 from .session import BaseSession, Session
 from .transactions import (
     Condition,
@@ -44,6 +48,7 @@ from .transactions import (
     encode_value,
 )
 from .watch import BaseWatch, Watch, open_change_buffer
+from .work_queue import BaseWorkQueue, WorkQueue
 
 # It keeps a search for free locks within etcd's 128 operations per transaction.
 _NAMES_PER_READ = 32
@@ -53,15 +58,37 @@ _Session = TypeVar("_Session", bound=BaseSession)
 _Lock = TypeVar("_Lock", bound=BaseLock)
 _Cache = TypeVar("_Cache", bound=BaseCache)
 _Watch = TypeVar("_Watch", bound=BaseWatch)
+_WorkQueue = TypeVar("_WorkQueue", bound=BaseWorkQueue[Any, Any])
 
 
-class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
+def _build_acquire(
+    name: str, value: bytes, share: Share | None = None, only_if_free: bool = False
+) -> coordination.AcquireRequest:
+    return coordination.AcquireRequest(
+        name=encode_key(name),
+        value=value,
+        only_if_free=only_if_free,
+        checks_loss_revision=True,
+        share=encode_share(share) if share else None,
+    )
+
+
+def _list_names(names: Iterable[_Result]) -> list[_Result]:
+    if isinstance(names, str):
+        raise TypeError("names is a str, expected a list of lock names")
+    if not (listed := list(names)):
+        raise ValueError("names is empty, expected at least one lock name")
+    return listed
+
+
+class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue]):
     """A connection to a cluster. Threads may share it, but processes may not. All times are in seconds."""
 
     _session_type: type[_Session]
     _lock_type: type[_Lock]
     _cache_type: type[_Cache]
     _watch_type: type[_Watch]
+    _work_queue_type: type[_WorkQueue]
 
     def __init__(
         self,
@@ -143,7 +170,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
         """Grant a lease that is renewed until the session is closed, for keys that must end with this process."""
 
         async def grant_session(context: Context) -> _Session:
-            lease = await self._registry.grant_lease(context, Lease)
+            lease = await self._registry.grant_lease(context)
+            lease.is_session = True
             return self._session_type(self._runtime, lease, self._request_timeout, lease.id)
 
         return prepare_opening(self._context, grant_session, self._request_timeout)
@@ -180,29 +208,31 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
         return prepare_opening(self._context, start_watch, self._request_timeout)
 
     @run_as_call
-    def acquire_lock(self, name: str, timeout: float | None = None) -> Call[_Lock]:
-        """Wait for the lock in order of arrival, or raise DeadlineExceededError. After any error, it is not held."""
-        return self._prepare_acquisition(encode_key(name), self._owner, timeout)
+    def acquire_lock(self, name: str, timeout: float | None = None, *, shared: bool = False) -> Call[_Lock]:
+        """Wait for the lock in order of arrival, or raise DeadlineExceededError. After any error, it is not held.
+
+        Shared holders exclude only the others.
+        """
+        return self._prepare_acquisition(_build_acquire(name, self._owner, Share(name) if shared else None), timeout)
 
     @run_as_call
-    def try_lock(self, *names: str) -> Call[_Lock]:
-        """Take a random one of the free locks among names, or raise LockHeldError. A held lock costs no write."""
-        if not names:
-            raise ValueError("names is empty, expected at least one lock name")
-        shuffled = jitter.sample(list(map(encode_key, names)), len(names))
+    def try_lock(self, *names: str, shared: bool = False) -> Call[_Lock]:
+        """Take a random one of the free locks among names, or raise LockHeldError."""
+        shuffled = jitter.sample(list(map(encode_key, _list_names(names))), len(names))
 
         async def take_free_lock(context: Context) -> _Lock:
             for start in range(0, len(shuffled), _NAMES_PER_READ):
-                with Context(context, timeout=self._request_timeout) as read_context:
-                    free_names = await list_free_locks(
-                        self._connection, read_context, shuffled[start : start + _NAMES_PER_READ]
-                    )
-                for name in free_names:
+                candidates = shuffled[start : start + _NAMES_PER_READ]
+                if not shared:
+                    with Context(context, timeout=self._request_timeout) as read_context:
+                        candidates = await list_free_locks(self._connection, read_context, candidates)
+                for name in map(decode_key, candidates):
+                    request = _build_acquire(name, self._owner, Share(name) if shared else None, only_if_free=True)
                     with (
                         contextlib.suppress(LockHeldError),
                         Context(context, timeout=self._request_timeout) as lock_context,
                     ):
-                        return await self._acquire_lock(lock_context, name, self._owner, only_if_free=True)
+                        return await self._acquire_name(lock_context, request)
             raise LockHeldError(
                 f"the lock {names[0]!r} is held" if len(names) == 1 else f"all {len(names)} locks are held"
             )
@@ -210,9 +240,116 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
         return prepare_opening(self._context, take_free_lock, None)
 
     @run_as_call
+    def acquire_semaphore(self, name: str, capacity: int, weight: int = 1, timeout: float | None = None) -> Call[_Lock]:
+        """Wait in order of arrival until weight fits into capacity, which all users of name must state alike."""
+        return self._prepare_acquisition(_build_acquire(name, self._owner, Share(name, capacity, weight)), timeout)
+
+    @run_as_call
+    def try_semaphore(self, name: str, capacity: int, weight: int = 1) -> Call[_Lock]:
+        """Take weight if it fits and nobody waits, or raise LockHeldError."""
+        request = _build_acquire(name, self._owner, Share(name, capacity, weight), only_if_free=True)
+        return self._prepare_acquisition(request, self._request_timeout)
+
+    @run_as_call
+    def acquire_all_locks(self, names: Iterable[str | Share], timeout: float | None = None) -> Call[_Lock]:
+        """Wait until up to 128 locks or shares are granted together. They have one token, and end together."""
+        resources = [
+            coordination.Resource(name=encode_key(name.name), share=encode_share(name))
+            if isinstance(name, Share)
+            else coordination.Resource(name=encode_key(name))
+            for name in _list_names(names)
+        ]
+        request = coordination.AcquireAllRequest(resources=resources, value=self._owner, checks_loss_revision=True)
+        reserved_names = [resource.name for resource in resources]
+        create_contender = functools.partial(GroupContender, request)
+        return prepare_wait(
+            self._context,
+            lambda context: self._acquire_lock(context, reserved_names, create_contender),
+            decode_key(reserved_names[0]),
+            timeout,
+        )
+
+    @run_as_call
+    def acquire_any_lock(self, names: Iterable[str], timeout: float | None = None) -> Call[_Lock]:
+        """Wait until any one of the locks is free, and take it. Its name is that of the result."""
+        name_set = NameSet(map(encode_key, _list_names(names)))
+        if len(name_set.names) == 1:
+            return self._prepare_acquisition(_build_acquire(decode_key(name_set.names[0]), self._owner), timeout)
+        create_contender = functools.partial(AnyContender, name_set, self._owner)
+        return prepare_wait(
+            self._context,
+            lambda context: self._acquire_lock(context, [ALL_NAMES], create_contender),
+            decode_key(name_set.waiter_name),
+            timeout,
+        )
+
+    @run_as_call
+    def adopt_lock(self, name: str, session: _Session, timeout: float | None = None) -> Call[_Lock]:
+        """Wait until the holder of name calls transfer_to_lease with the lease of session. The lock ends with session."""
+        encoded_name = encode_key(name)
+        lease = session._ownership
+
+        async def adopt_contender(context: Context) -> _Lock:
+            if not isinstance(lease, LockLease) or lease.connection.selector is not self._connection.selector:
+                raise ValueError("session is not a result of this client's open_session")
+            contender = await self._registry.adopt_contender(context, lease, encoded_name)
+            return self._lock_type(self._runtime, contender, self._request_timeout)
+
+        return prepare_wait(self._context, adopt_contender, name, timeout)
+
+    def get_queue(self, name: str) -> _WorkQueue:
+        """Return the work queue name, without a request. It exists while it has an item or a worker."""
+        return self._work_queue_type(self, name)
+
+    @run_as_call
+    def wait_at_barrier(
+        self, name: str, participant: str, participant_count: int, generation: int = 0, timeout: float | None = None
+    ) -> Call[None]:
+        """Wait until participant_count distinct participants have arrived. Generations start at 0, and open in order.
+
+        An arrival still counts after an error, and a repeated one changes nothing.
+        """
+        check_timeout(timeout)
+        request = coordination.ArriveRequest(
+            name=encode_key(name),
+            generation=generation,
+            participant=encode_key(participant),
+            participant_count=participant_count,
+        )
+
+        def is_opening(stored: pb.KeyValue) -> bool:
+            return stored.value.isdigit() and int(stored.value) > generation
+
+        async def wait_for_opening(context: Context) -> None:
+            connection = self._bind_connection()
+            while True:
+                method = COORDINATION_SERVICE + "Arrive"
+                response = await connection.send_request(context, method, request, coordination.ArriveResponse)
+                key_range = (request.name + b"/open", b"")
+                revision = response.header.revision
+                if response.is_open or await wait_for_event(connection, context, key_range, revision, is_opening):
+                    return
+
+        return Call(self._context, wait_for_opening, timeout=timeout)
+
+    @run_as_call
+    def add_to_counter(self, key: str, delta: int = 1) -> Call[int]:
+        """Add delta to the decimal value of key, or to 0, and return the sum. The errors are those of run_transaction."""
+        request = coordination.AddRequest(key=encode_key(key), delta=delta)
+
+        async def send_addition(context: Context) -> int:
+            method = COORDINATION_SERVICE + "Add"
+            response = await self._connection.send_request(
+                context, method, request, coordination.AddResponse, is_repeatable=False
+            )
+            return response.value
+
+        return self._prepare_request(send_addition)
+
+    @run_as_call
     def acquire_leadership(self, name: str, value: bytes | str, timeout: float | None = None) -> Call[_Lock]:
         """Wait until this candidate leads. An election is a lock whose key holds value, so closing the lock resigns."""
-        return self._prepare_acquisition(encode_key(name), encode_value(value), timeout)
+        return self._prepare_acquisition(_build_acquire(name, encode_value(value)), timeout)
 
     @run_as_call
     def get_leader(self, name: str) -> Call[KeyValue | None]:
@@ -283,37 +420,34 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch]):
 
         return self._prepare_request(send_transaction)
 
-    def _prepare_acquisition(self, name: bytes, value: bytes, timeout: float | None) -> Call[_Lock]:
-        if timeout is not None and not timeout > 0:
-            raise ValueError(
-                f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait"
-            )
-
-        async def wait_for_lock(context: Context) -> _Lock:
-            try:
-                return await self._acquire_lock(context, name, value, only_if_free=False)
-            except DeadlineExceededError as error:
-                raise DeadlineExceededError(
-                    f"{decode_key(name)!r} was not acquired within {timeout} s: {error}"
-                ) from None
-
-        return prepare_opening(self._context, wait_for_lock, timeout)
+    def _prepare_acquisition(self, request: coordination.AcquireRequest, timeout: float | None) -> Call[_Lock]:
+        name = decode_key(request.name)
+        return prepare_wait(self._context, lambda context: self._acquire_name(context, request), name, timeout)
 
     def _bind_connection(self) -> Connection:
         return self._connection.bind_cluster(self._connection.selector.current.cluster)
 
-    async def _acquire_lock(self, context: Context, name: bytes, value: bytes, only_if_free: bool) -> _Lock:
-        contender = await self._registry.acquire_lock(context, name, value, only_if_free)
+    async def _acquire_name(self, context: Context, request: coordination.AcquireRequest) -> _Lock:
+        return await self._acquire_lock(context, [request.name], functools.partial(LockContender, request))
+
+    async def _acquire_lock(
+        self,
+        context: Context,
+        reserved_names: list[bytes],
+        create_contender: Callable[[LockLease, ContenderServices], Contender],
+    ) -> _Lock:
+        contender = await self._registry.acquire_contender(context, reserved_names, create_contender)
         return self._lock_type(self._runtime, contender, self._request_timeout)
 
 
-class Client(BaseClient[Session, Lock, Cache, Watch], BlockingResource):
+class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], BlockingResource):
     """The blocking client. close releases all its locks, and closes all its sessions, caches and watches."""
 
     _session_type = Session
     _lock_type = Lock
     _cache_type = Cache
     _watch_type = Watch
+    _work_queue_type = WorkQueue
 
     def _finish_construction(self) -> None:
         with self._close_after_failure():

@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import dataclasses
+
+from . import _coordination_pb2 as coordination
 from ._contender import Contender
 from ._context import Context
 from ._interface import Call, run_as_call
@@ -10,24 +13,40 @@ from .session import BaseSession, Session
 from .transactions import Operation, TransactionResult, decode_key, decode_result, encode_operation, encode_value
 
 
-class BaseLock(BaseSession):
-    """A held lock, which close releases. It excludes etcd's queued locks (NAME/<lease>) and try-locks (the key NAME).
+@dataclasses.dataclass(frozen=True)
+class Share:
+    """A part of a name for Client.acquire_all_locks: weight of a semaphore's capacity, or a shared lock without one."""
 
-    A lock is a session that also ends when it is broken, or when its key is deleted. A client's locks share leases.
-    """
+    name: str
+    capacity: int | None = None
+    weight: int = 1
+
+
+def encode_share(share: Share) -> coordination.Share:
+    if share.capacity is None:
+        return coordination.Share()
+    if not 1 <= share.weight <= share.capacity:
+        raise ValueError(f"weight is {share.weight} and capacity is {share.capacity}, expected 1 <= weight <= capacity")
+    return coordination.Share(capacity=share.capacity, weight=share.weight)
+
+
+class BaseHolder(BaseSession):
+    """A lock or a job: a session that also ends when it is broken, or when its key is deleted. They share leases."""
 
     def __init__(self, runtime: Runtime, contender: Contender, request_timeout: float) -> None:
-        """Use Client.acquire_lock."""
+        """Use a method of Client or WorkQueue."""
         super().__init__(runtime, contender, request_timeout)
         self._contender = contender
-        self.name = decode_key(contender.name)
-        self.key = decode_key(contender.key)
+        #: All names that it holds. name and key belong to the first.
+        self.names = [decode_key(fence.key.rpartition(b"/")[0]) for fence in contender.fences]
+        self.name = self.names[0]
+        self.key = decode_key(contender.fences[0].key)
         #: The fencing token: the create revision of key. It grows from each holder to the next.
-        self.token: int = contender.token
+        self.token: int = contender.fences[0].token
 
     @run_as_call
     def commit_operations(self, *operations: Operation) -> Call[TransactionResult]:
-        """Apply operations in one transaction if the lock's key still exists, and otherwise raise a SessionEndedError.
+        """Apply operations in one transaction if all its keys still exist, and otherwise raise a SessionEndedError.
 
         After OutcomeUnknownError they can still be applied, but only until the lock is released.
         """
@@ -37,6 +56,18 @@ class BaseLock(BaseSession):
             return decode_result(await self._contender.commit_operations(context, encoded))
 
         return self._prepare_request(send_transaction)
+
+
+class BaseLock(BaseHolder):
+    """A held lock, which close releases. It excludes etcd's queued locks (NAME/<lease>) and try-locks (the key NAME)."""
+
+    @run_as_call
+    def transfer_to_lease(self, lease_id: int) -> Call[None]:
+        """Give the lock and its token to the session with lease_id, for Client.adopt_lock. The work must have stopped.
+
+        That closes this object. So does OutcomeUnknownError, after which the lock is transferred or released.
+        """
+        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id))
 
     @run_as_call
     def proclaim_value(self, value: bytes | str) -> Call[None]:

@@ -112,10 +112,13 @@ class BaseSession(Resource):
         self._ownership.request_release(ClosedError("closed by its owner"))
         await self._ownership.wait_for_release(read_clock())
 
+    def _needs_confirmation(self) -> bool:
+        return not self._runtime.is_inherited() and not isinstance(self._ownership.get_stop_cause(), ClosedError)
+
     async def _confirm_ownership(self, context: Context) -> None:
         try:
             if not self._ownership.check_deadline():
-                self._ownership.context.raise_if_ended()
+                self.raise_if_ended()
             with Context(context, timeout=self._request_timeout) as request_context:
                 await self._ownership.confirm_ownership(request_context)
         except ClosedError:
@@ -138,7 +141,7 @@ class Session(BaseSession, BlockingResource):
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         """Close the session. Unless the cluster confirms that it has lasted, raise the cause."""
         try:
-            if not error_type and not self._runtime.is_inherited():
+            if not error_type and self._needs_confirmation():
                 self._run_call(Call(self._ownership.cluster_context, self._confirm_ownership))
         finally:
             self.close()

@@ -1,0 +1,86 @@
+"""The contender of a work queue, whose grant is the claim of an item."""
+
+from __future__ import annotations
+
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
+from ._contender import Contender, ContenderServices
+from ._context import Context
+from ._lock_lease import LockLease
+from ._outcome import get_failure
+from .errors import ClosedError, LockLostError, RequestError
+from .transactions import decode_key
+
+
+class Worker(Contender):
+    """One claim. With claims_next, its completion creates the worker for the next claim, which takes over its watch."""
+
+    queues_again_after_loss = True
+
+    def __init__(self, request: coordination.ClaimRequest, lease: LockLease, services: ContenderServices) -> None:
+        super().__init__(lease, services, request.name, [request.name])
+        #: Its attempt is 0 until the claimed item is known.
+        self.job = coordination.Job()
+        #: Whether the application has received the job. Otherwise its release does not count as an attempt.
+        self.is_started = False
+        self.claims_next = False
+        self.successor: Worker | None = None
+        self._request = request
+
+    async def _join_queue(self) -> coordination.Contender:
+        response = await self._lease.send_command(self.context, self._request, coordination.ClaimResponse)
+        self.job = response.job
+        return response.contender
+
+    def _describe_permissions(self) -> str:
+        return f"a worker needs read and write permission for the prefix {decode_key(self.name) + '/'!r}"
+
+    def _record_grant_event(self, stored: pb.KeyValue) -> None:
+        self.job = coordination.Job.FromString(stored.value)
+
+    async def _read_grant(self, context: Context) -> None:
+        await super()._read_grant(context)
+        if not self.job.attempt:
+            self.job = (await self._send_wait(context)).job
+
+    def _is_unused(self, token: int) -> bool:
+        return not self.is_started or token != self.token
+
+    async def complete_item(
+        self, context: Context, operations: list[coordination.Operation], fences: list[coordination.Fence]
+    ) -> None:
+        async with self._leave_lease(context):
+            send_time = self._lease.send_time
+            request = coordination.CompleteRequest(
+                key=self.key,
+                token=self.token,
+                item_revision=self.job.item_revision,
+                operations=operations,
+                fences=fences,
+                claim_next=self.claims_next and self._lease.is_shared,
+            )
+            try:
+                response = await self._send_final_command(context, request, coordination.CompleteResponse)
+            except RequestError as error:
+                if get_failure(error).reason == coordination.Failure.REASON_FENCE_FAILED:
+                    raise LockLostError(f"a lock in fences was lost: {error}") from None
+                raise
+            if isinstance(response, coordination.CompleteResponse):
+                self._start_successor(response.contender, response.job, send_time)
+            else:
+                self._start_successor(response, coordination.Job(), send_time)
+
+    def _start_successor(self, stored: coordination.Contender, job: coordination.Job, send_time: float) -> None:
+        if not stored.token:
+            return
+        successor = Worker(self._request, self._lease, self._services)
+        successor.send_time = send_time
+        successor.job = job
+        self._reserved_names = []
+        successor._record_contender(stored, self._watch)
+        for event in self._deferred_events:
+            successor._handle_event(event)
+        successor.start_lifecycle()
+        if self._lease.context.has_ended() or not self.claims_next:
+            successor.request_release(self._lease.context.get_cause() or ClosedError("the iteration has ended"))
+        self.successor = successor

@@ -1,0 +1,257 @@
+"""Work queues, whose items are completed exactly once."""
+
+from __future__ import annotations
+
+import dataclasses
+import functools
+import uuid
+import weakref
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from . import _coordination_pb2 as coordination
+from ._context import Context, read_clock
+from ._interface import BlockingInterface, BlockingResource, Call, Interface, Resource, prepare_wait, run_as_call
+from ._link import COORDINATION_SERVICE
+from ._outcome import is_compaction
+from ._runtime import Runtime
+from ._worker import Worker
+from .errors import ClosedError, LockHeldError, RequestError
+from .lock import BaseHolder
+from .session import Session
+from .transactions import Delete, Put, decode_key, encode_key, encode_operation, encode_value
+
+if TYPE_CHECKING:
+    from .client import BaseClient
+
+_Job = TypeVar("_Job", bound="BaseJob")
+_Iterator = TypeVar("_Iterator", bound="BaseJobIterator[Any]")
+
+
+@dataclasses.dataclass(frozen=True)
+class Item:
+    """A higher priority is claimed first. Without an id, the item gets a random one."""
+
+    value: bytes | str
+    id: str = ""
+    priority: int = 0
+
+
+@dataclasses.dataclass(frozen=True)
+class Submission:
+    id: str
+    #: Whether the queue already had the caller's ID. That item may be from an unanswered attempt of the same call.
+    is_duplicate: bool
+
+
+def _encode_write(operation: Put | Delete) -> coordination.Operation:
+    if not isinstance(operation, Put | Delete):
+        raise TypeError(f"operation has the type {type(operation).__name__}, expected Put or Delete")
+    return coordination.Operation.FromString(encode_operation(operation).SerializeToString())
+
+
+class BaseJob(BaseHolder):
+    """A claimed item. Unless it was completed, close or its loss returns it to the queue, which counts the attempt."""
+
+    def __init__(self, runtime: Runtime, worker: Worker, request_timeout: float) -> None:
+        """Use a method of WorkQueue."""
+        super().__init__(runtime, worker, request_timeout)
+        self._worker = worker
+        self.id = decode_key(worker.job.item.id)
+        self.value: bytes = worker.job.item.value
+        self.priority: int = worker.job.item.priority
+        #: 1 for the item's first claim.
+        self.attempt: int = worker.job.attempt
+        worker.is_started = True
+
+    @run_as_call
+    def complete_item(self, *operations: Put | Delete, fences: Iterable[BaseHolder] = ()) -> Call[None]:
+        """Delete the item and apply operations in one change, if this claim and the locks in fences are still held.
+
+        Otherwise raise a SessionEndedError. A success closes the job. So does OutcomeUnknownError, after which
+        the item is completed or returns to the queue.
+        """
+        encoded = list(map(_encode_write, operations))
+        encoded_fences = [fence for holder in fences for fence in holder._contender.fences]
+        return self._prepare_request(lambda context: self._worker.complete_item(context, encoded, encoded_fences))
+
+
+class Job(BaseJob, Session):
+    pass
+
+
+async def _return_unused_job(job: BaseJob | None) -> None:
+    if job:
+        job._worker.is_started = False
+        await job._close_resource()
+
+
+class _Iteration:
+    """The state of a JobIterator, which its finalizer needs."""
+
+    def __init__(self) -> None:
+        self.context = Context()
+        #: The worker of the last job.
+        self.worker: Worker | None = None
+
+    def release_workers(self) -> list[Worker]:
+        cause = ClosedError("the iteration has ended")
+        self.context.cancel(cause)
+        workers = [worker for worker in (self.worker, self.worker and self.worker.successor) if worker]
+        for worker in workers:
+            worker.claims_next = False
+            worker.request_release(cause)
+        return workers
+
+
+class BaseJobIterator(Resource, Generic[_Job]):
+    """The jobs of one worker. Each completion also claims the next job, which saves a request.
+
+    A job is closed when the next one is requested, and when the iterator is closed or no longer referenced.
+    """
+
+    def __init__(self, work_queue: BaseWorkQueue[_Job, Any]) -> None:
+        """Use WorkQueue.iterate_jobs."""
+        self._runtime = work_queue._runtime
+        self._queue = work_queue
+        self._iteration = _Iteration()
+        weakref.finalize(self, self._runtime.call_soon_if_running, self._iteration.release_workers)
+
+    def _prepare_next_job(self) -> Call[_Job]:
+        return Call(self._queue._client._context, self._claim_next_job, _return_unused_job)
+
+    async def _claim_next_job(self, context: Context) -> _Job:
+        previous = self._iteration.worker
+        if previous:
+            previous.claims_next = False
+            previous.request_release(ClosedError("the next job was requested"))
+            await previous.wait_for_release(read_clock())
+        self._iteration.worker = None
+        with Context(context, self._iteration.context) as claim_context:
+            job = await self._queue._claim_job(claim_context, successor=previous and previous.successor)
+        job._worker.claims_next = True
+        self._iteration.worker = job._worker
+        if cause := self._iteration.context.get_cause():
+            await _return_unused_job(job)
+            raise cause
+        return job
+
+    def _is_closed(self) -> bool:
+        return self._iteration.context.has_ended()
+
+    async def _close_resource(self) -> None:
+        start_time = read_clock()
+        for worker in self._iteration.release_workers():
+            await worker.wait_for_release(start_time)
+
+
+class JobIterator(BaseJobIterator[Job], BlockingResource):
+    def __iter__(self) -> JobIterator:
+        return self
+
+    def __next__(self) -> Job:
+        try:
+            return self._run_call(self._prepare_next_job())
+        except ClosedError:
+            raise StopIteration from None
+
+
+class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
+    """It gives the first item, by priority and then age, to the worker that has waited longest."""
+
+    _job_type: type[_Job]
+    _iterator_type: type[_Iterator]
+
+    def __init__(self, client: BaseClient[Any, Any, Any, Any, Any], name: str) -> None:
+        """Use Client.get_queue."""
+        self._runtime = client._runtime
+        self._client = client
+        self._encoded_name = encode_key(name)
+        self.name = decode_key(self._encoded_name)
+
+    @run_as_call
+    def submit_items(
+        self, *items: Item | bytes | str, max_attempts: int = 10, dead_letter_prefix: str = ""
+    ) -> Call[list[Submission]]:
+        """Add up to 128 items in one change. An unanswered attempt is repeated, and adds no item twice.
+
+        An item that is returned max_attempts times moves to dead_letter_prefix + ID, by default NAME/dead/ID.
+        """
+        if max_attempts < 1:
+            raise ValueError(f"max_attempts is {max_attempts}, expected at least 1")
+        listed = [item if isinstance(item, Item) else Item(item) for item in items]
+        request = coordination.SubmitRequest(
+            name=self._encoded_name,
+            items=[
+                coordination.Item(
+                    id=encode_key(item.id or uuid.uuid4().hex), value=encode_value(item.value), priority=item.priority
+                )
+                for item in listed
+            ],
+            max_attempts=max_attempts,
+            dead_letter_prefix=encode_value(dead_letter_prefix),
+        )
+
+        async def send_submission(context: Context) -> list[Submission]:
+            response = await self._send_submission(context, request, has_known_ids=any(item.id for item in listed))
+            duplicate_indexes = {index for index in response.duplicate_indexes if listed[index].id}
+            return [
+                Submission(decode_key(item.id), index in duplicate_indexes) for index, item in enumerate(request.items)
+            ]
+
+        return self._client._prepare_request(send_submission)
+
+    @run_as_call
+    def claim_job(self, timeout: float | None = None) -> Call[_Job]:
+        """Wait for an item, or raise DeadlineExceededError. After any error, no item is claimed."""
+        call = prepare_wait(self._client._context, self._claim_job, self.name, timeout)
+        return dataclasses.replace(call, undo=_return_unused_job)
+
+    @run_as_call
+    def try_claim_job(self) -> Call[_Job | None]:
+        """Return None instead of waiting."""
+
+        async def claim_free_item(context: Context) -> _Job | None:
+            try:
+                return await self._claim_job(context, only_if_free=True)
+            except LockHeldError:
+                return None
+
+        return Call(self._client._context, claim_free_item, _return_unused_job, self._client._request_timeout)
+
+    def iterate_jobs(self) -> _Iterator:
+        """Return an iterator that waits for one job after the other, until it or the client is closed."""
+        return self._iterator_type(self)
+
+    async def _send_submission(
+        self, context: Context, request: coordination.SubmitRequest, has_known_ids: bool
+    ) -> coordination.SubmitResponse:
+        """since_revision precedes the first attempt. A recent one lets the caller reuse the ID of a completed item."""
+        connection = self._client._bind_connection()
+        needs_read = has_known_ids
+        while True:
+            if needs_read:
+                request.since_revision = await connection.read_revision(context, request.name + b"/items/")
+            else:
+                request.since_revision = connection.selector.current.cluster.highest_revision
+            try:
+                method = COORDINATION_SERVICE + "Submit"
+                return await connection.send_idempotent_write(context, method, request, coordination.SubmitResponse)
+            except RequestError as error:
+                if not is_compaction(error):
+                    raise
+            needs_read = True
+
+    async def _claim_job(self, context: Context, only_if_free: bool = False, successor: Worker | None = None) -> _Job:
+        client = self._client
+        request = coordination.ClaimRequest(
+            name=self._encoded_name, value=client._owner, only_if_free=only_if_free, checks_loss_revision=True
+        )
+        create_worker = functools.partial(Worker, request)
+        worker = await client._registry.acquire_contender(context, [request.name], create_worker, successor)
+        return self._job_type(self._runtime, worker, client._request_timeout)
+
+
+class WorkQueue(BaseWorkQueue[Job, JobIterator], BlockingInterface):
+    _job_type = Job
+    _iterator_type = JobIterator
