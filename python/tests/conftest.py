@@ -24,7 +24,7 @@ from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
 from quorate._key_watcher import KeyWatcher
 from quorate._link import COORDINATION_SERVICE, Link, Metadata, Response
-from quorate.lock import BaseLock
+from quorate.lock import BaseHolder
 
 BIN_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "bin"
 TIMEOUT = 60
@@ -72,7 +72,7 @@ def start_acquisition(client: quorate.Client, name: str, expected_contender_coun
     return acquisition
 
 
-def break_lock(client: quorate.Client, lock: BaseLock, immediately: bool = False) -> None:
+def break_lock(client: quorate.Client, lock: BaseHolder, immediately: bool = False) -> None:
     request = coordination.BreakRequest(name=lock.name.encode(), token=lock.token, immediately=immediately)
     assert send_request(client, COORDINATION_SERVICE + "Break", request, coordination.BreakResponse).HasField("holder")
 

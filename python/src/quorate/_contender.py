@@ -506,7 +506,7 @@ class Contender(Ownership):
                     context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
                 )
             except OutcomeUnknownError as error:
-                if stored := await self._resolve_final_command(context, error):
+                if (stored := await self._resolve_final_command(context, error)) is not None:
                     return stored
                 ends_at_failover = False
             except RequestError as error:

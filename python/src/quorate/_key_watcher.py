@@ -74,7 +74,7 @@ class KeyWatcher:
             self._stream.add_request(watch)
 
     def replace_watch(self, previous: KeyWatch, watch: KeyWatch) -> bool:
-        """Pass the further events of previous to watch, without a request. Return False if the server lacks previous."""
+        """Pass the further events of previous to watch, without a request. Return False if the stream lacks it."""
         if not self._stream or previous not in self._stream.watch_ids or watch.context.has_ended():
             return False
         watch_id = self._stream.watch_ids.pop(previous)

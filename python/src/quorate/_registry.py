@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
+from ._binding import bind_lease
 from ._cluster import Cluster
 from ._connection import Connection
 from ._contender import Contender, ContenderServices
@@ -67,9 +68,12 @@ async def _wait_for_grant(context: Context, contender: Contender) -> None:
 
 
 class Registry:
-    def __init__(self, connection: Connection, client_context: Context, ttl: int) -> None:
+    def __init__(
+        self, connection: Connection, client_context: Context, ttl: int, bound_process: coordination.Process | None
+    ) -> None:
         self._connection = connection
         self._ttl = ttl
+        self._bound_process = bound_process
         # It ends at the start of close, while the client's context still carries the releases.
         self._open_context = Context(client_context)
         self._services: dict[Context, _ClusterServices] = {}
@@ -78,7 +82,9 @@ class Registry:
         self._shared_leases: dict[LockLease, None] = {}
         self._pending_grant: Flag | None = None
 
-    async def grant_lease(self, context: Context, connection: Connection | None = None) -> LockLease:
+    async def grant_lease(
+        self, context: Context, connection: Connection | None = None, is_session: bool = False
+    ) -> LockLease:
         async def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
             send_time = read_clock()
             request = pb.GrantRequest(ttl=self._ttl)
@@ -93,8 +99,12 @@ class Registry:
         self._open_context.raise_if_ended()
         services = self._get_services(cluster)
         lease = LockLease(services.connection, cluster.context, response, send_time)
+        lease.is_session = is_session
         services.renewer.add_lease(lease)
         self._track_ownership(lease)
+        if self._bound_process:
+            await bind_lease(context, lease, self._bound_process)
+            self._open_context.raise_if_ended()
         return lease
 
     def _get_services(self, cluster: Cluster) -> _ClusterServices:
@@ -125,7 +135,7 @@ class Registry:
         create_contender: Callable[[LockLease, ContenderServices], _Contender],
         contender: _Contender | None = None,
     ) -> _Contender:
-        """Return a granted contender, beginning with the given one. Queue again if one outlasts its lease or cluster."""
+        """Return a granted contender, starting with the given one. Queue again if one outlasts its lease."""
         while True:
             if not contender:
                 self._open_context.raise_if_ended()

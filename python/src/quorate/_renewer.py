@@ -18,7 +18,7 @@ from ._ownership import STOP_FRACTION, Ownership
 from .errors import RequestError
 
 # The schedule, as fractions of the TTL.
-_RENEW_FRACTION = 0.2
+RENEW_FRACTION = 0.2
 # The period of the checks for renewals and deadlines. They poll, because timers ignore host suspension.
 _POLL_FRACTION = 0.02
 # After this time without an answer, the renewal is also sent on another connection.
@@ -86,7 +86,7 @@ class Renewer:
             for ownership in list(self._ownerships):
                 if ownership.check_deadline() and not ownership.is_suspended:
                     delay = min(delay, ownership.get_time_until(STOP_FRACTION))
-            due_leases = [lease for lease in self._idle_leases if lease.get_time_until(_RENEW_FRACTION) <= delay]
+            due_leases = [lease for lease in self._idle_leases if lease.get_time_until(RENEW_FRACTION) <= delay]
             for lease in sorted(due_leases, key=lambda lease: lease.send_time):
                 self._idle_leases.discard(lease)
                 context.start_task(self._renew_lease(lease))

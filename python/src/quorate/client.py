@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
+from ._binding import describe_own_process
 from ._cluster import Cluster
 from ._connection import Connection
 from ._contender import Contender, ContenderServices
@@ -102,6 +103,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         ttl: float = 10,
         request_timeout: float = 10,
         owner: str = "",
+        releases_at_exit: bool = False,
     ) -> None:
         """Start the package's threads. The blocking client also connects and logs in, within request_timeout.
 
@@ -112,6 +114,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
             ttl: The time until the locks of a dead process are released. It is rounded up to whole seconds.
             request_timeout: The limit of each call that does not wait for a lock, including its retries.
             owner: It identifies this process in `quorate locks`. The default is the host name and the process ID.
+            releases_at_exit: The host proxy releases all locks when this process exits, so no work may outlive it.
         """
         for name, seconds in (("ttl", ttl), ("request_timeout", request_timeout)):
             if not 0 < seconds < math.inf:
@@ -125,6 +128,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         self._ttl = math.ceil(ttl)
         self._request_timeout = request_timeout
         self._owner = encode_value(owner or f"{socket.gethostname()} pid {os.getpid()}")
+        self._bound_process = describe_own_process() if releases_at_exit else None
         self._runtime = get_runtime()
         self._context = Context()
         self._finish_construction()
@@ -170,8 +174,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         """Grant a lease that is renewed until the session is closed, for keys that must end with this process."""
 
         async def grant_session(context: Context) -> _Session:
-            lease = await self._registry.grant_lease(context)
-            lease.is_session = True
+            lease = await self._registry.grant_lease(context, is_session=True)
             return self._session_type(self._runtime, lease, self._request_timeout, lease.id)
 
         return prepare_opening(self._context, grant_session, self._request_timeout)
@@ -285,7 +288,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
 
     @run_as_call
     def adopt_lock(self, name: str, session: _Session, timeout: float | None = None) -> Call[_Lock]:
-        """Wait until the holder of name calls transfer_to_lease with the lease of session. The lock ends with session."""
+        """Wait until the holder of name calls transfer_to_lease with the lease of session. It ends with session."""
         encoded_name = encode_key(name)
         lease = session._ownership
 
@@ -334,7 +337,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
 
     @run_as_call
     def add_to_counter(self, key: str, delta: int = 1) -> Call[int]:
-        """Add delta to the decimal value of key, or to 0, and return the sum. The errors are those of run_transaction."""
+        """Add delta to the decimal value of key, or to 0, and return the sum. The errors are those of put_key."""
         request = coordination.AddRequest(key=encode_key(key), delta=delta)
 
         async def send_addition(context: Context) -> int:
@@ -376,7 +379,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
 
     @functools.cached_property
     def _registry(self) -> Registry:
-        return Registry(self._connection, self._context, self._ttl)
+        return Registry(self._connection, self._context, self._ttl, self._bound_process)
 
     def _finish_construction(self) -> None:
         pass

@@ -59,7 +59,7 @@ class BaseHolder(BaseSession):
 
 
 class BaseLock(BaseHolder):
-    """A held lock, which close releases. It excludes etcd's queued locks (NAME/<lease>) and try-locks (the key NAME)."""
+    """A held lock, until close. It excludes etcd's queued locks (NAME/<lease>) and try-locks (the key NAME)."""
 
     @run_as_call
     def transfer_to_lease(self, lease_id: int) -> Call[None]:
