@@ -79,6 +79,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
 | | [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
+| | [python-asyncio](python-asyncio.md) | One definition of each method for threads and tasks; the public watch |
+| | [python-primitives](python-primitives.md) | Suspension, work queues and transfers in Python |
 | | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
 | | [token-extension](token-extension.md) | How use extends a signed token on every replica |

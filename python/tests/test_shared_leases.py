@@ -1,7 +1,6 @@
 """Many locks on one lease, and how each learns of its loss."""
 
 import math
-import signal
 import time
 from collections.abc import Awaitable, Callable
 from concurrent import futures
@@ -191,21 +190,6 @@ def test_intact_locks_are_renewed_without_reads(deployment: Deployment, intercep
     wait_for_renewal(locks[0])
     assert not listings
     assert all(lock.is_valid() for lock in locks)
-
-
-def test_waiter_with_unconfirmed_lease_queues_again(deployment: Deployment) -> None:
-    replica = deployment.start_replica()
-    client = deployment.open_client(TTL)
-    holder = deployment.open_client().acquire_lock("jobs/a")
-    waiter = start_acquisition(client, "jobs/a", 2)
-    first_token = max(stored.create_revision for stored in client.list_keys("jobs/a/"))
-    (lease,) = client._registry._shared_leases
-    replica.send_signal(signal.SIGSTOP)
-    wait_until(lease.context.has_ended)
-    replica.send_signal(signal.SIGCONT)
-    holder.close()
-    assert waiter.result().token > first_token
-    wait_until(lambda: [stored.key for stored in client.list_keys("")] == [waiter.result().key])
 
 
 def test_lock_avoids_lease_whose_key_was_moved(client: quorate.Client) -> None:

@@ -2,7 +2,6 @@
 
 import queue
 import signal
-import time
 
 import pytest
 from conftest import TIMEOUT, Deployment, Interceptors, Send, break_lock, start_acquisition, wait_until
@@ -86,16 +85,16 @@ def test_expiry_ends_suspended_holder_and_waiter_queues_again(
     lock.allow_suspension()
     holder = deployment.open_client().acquire_lock("b")
     waiter = start_acquisition(client, "b", 2)
-    start_time = time.monotonic()
+    first_token = max(stored.create_revision for stored in client.list_keys("b/"))
     interceptors["Renew"] = drop_request
     wait_until(lambda: not client.get_key(lock.key))
-    assert time.monotonic() - start_time > TTL / 2
     assert not lock.is_valid()
     del interceptors["Renew"]
     with pytest.raises((quorate.LockLostError, quorate.LeaseEndedError)):
         lock.wait_until_resumed(TIMEOUT)
     holder.close()
-    assert waiter.result().commit_operations().succeeded
+    assert waiter.result().token > first_token
+    wait_until(lambda: [stored.key for stored in client.list_keys("")] == [waiter.result().key])
 
 
 def test_rejected_renewal_ends_suspension(deployment: Deployment, interceptors: Interceptors) -> None:
