@@ -93,6 +93,7 @@ def test_loop_takes_one_command_for_each_job_and_one_watch(
         calls["WatchRequest"] += 1
         add_request(stream, request)
 
+    monkeypatch.setattr("quorate._key_watcher._IDLE_TIMEOUT", TIMEOUT)
     with work_queue.iterate_jobs() as jobs:
         first = futures.ThreadPoolExecutor(1).submit(next, jobs)
         wait_until(lambda: list_workers(client))

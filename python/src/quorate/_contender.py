@@ -84,7 +84,6 @@ class Contender(Ownership):
         self._services = services
         self._key_watcher = services.key_watcher
         self._reserved_names = reserved_names
-        self._watch: KeyWatch | None = None
         # The lease to which an unfinished Transfer may have moved the key.
         self._transfer_target: LockLease | None = None
         # It exists while a command that moves or deletes the key is in progress. There is one at a time.
@@ -221,14 +220,11 @@ class Contender(Ownership):
     def _describe_permissions(self) -> str:
         return "a lock needs read and write permission for the key NAME and the prefix NAME/ of each of its names"
 
-    def _record_contender(self, stored: coordination.Contender, previous_watch: KeyWatch | None = None) -> None:
-        """Start to follow the key. previous_watch is that of the key's previous contender."""
+    def _record_contender(self, stored: coordination.Contender) -> None:
         self.key = stored.key
         self.token = stored.token
         self.record_state(stored.state, stored.mod_revision)
-        watch = self._create_watch()
-        if not previous_watch or not self._key_watcher.replace_watch(previous_watch, watch):
-            self._key_watcher.add_watch(watch, _HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
+        self._watch_key(_HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
         self._request_missed_renewal()
 
     def _request_missed_renewal(self) -> None:
@@ -236,11 +232,9 @@ class Contender(Ownership):
             # The contender has missed a renewal during its command.
             self._lease.request_listing()
 
-    def _create_watch(self) -> KeyWatch:
-        self._watch = KeyWatch(
-            self.context, self.key, self.verified_revision, self._handle_event, self._handle_watch_end
-        )
-        return self._watch
+    def _watch_key(self, delay: float) -> None:
+        watch = KeyWatch(self.context, self.key, self.verified_revision, self._handle_event, self._handle_watch_end)
+        self._key_watcher.add_watch(watch, delay)
 
     def _handle_event(self, stored: pb.KeyValue) -> None:
         if stored.mod_revision <= self.verified_revision:
@@ -271,8 +265,7 @@ class Contender(Ownership):
             previous_revision = self.verified_revision
             await self.context.wait_for_flag(self._lease.request_listing())
             # After a rejected listing, the new watch would end as the previous one has.
-            delay = 0 if self.verified_revision > previous_revision else _REJECTION_DELAY
-            self._key_watcher.add_watch(self._create_watch(), delay)
+            self._watch_key(0 if self.verified_revision > previous_revision else _REJECTION_DELAY)
 
     async def _delete_key(self) -> None:
         """Release the contender, or else let its lease end when no other lock needs it."""

@@ -16,10 +16,13 @@ from ._outcome import PERMISSION_DENIED_MESSAGE, is_watch_limit
 from ._watch import build_cancellation_error, raise_if_canceled
 from .errors import CompactedError, QuorateError, RequestError
 
+# For this long the server keeps a watch that has ended, because a lease's next contender for a name has the same key.
+_IDLE_TIMEOUT = 0.2
+
 
 @dataclasses.dataclass(eq=False)
 class KeyWatch:
-    """Lasts until context ends, or until handle_end is called."""
+    """Lasts until context ends, or until handle_end is called. Of the events before its start, it may get only the last."""
 
     context: Context
     key: bytes
@@ -28,6 +31,13 @@ class KeyWatch:
     handle_event: Callable[[pb.KeyValue], None]
     #: It gets a refusal that a new watch would get too, or None if changes after revision have left the history.
     handle_end: Callable[[RequestError | None], None]
+    last_event: pb.KeyValue | None = None
+
+    def record_event(self, event: pb.KeyValue) -> None:
+        self.last_event = event
+        self.revision = max(self.revision, event.mod_revision)
+        if not self.context.has_ended():
+            self.handle_event(event)
 
 
 class _Stream:
@@ -43,11 +53,36 @@ class _Stream:
         self.requested_watches: collections.deque[KeyWatch] = collections.deque()
         self.watches: dict[int, KeyWatch] = {}
         self.watch_ids: dict[KeyWatch, int] = {}
+        #: The watches that have ended but were not canceled yet, by key.
+        self.idle_watches: dict[bytes, KeyWatch] = {}
         self.has_watched = False
 
     def add_request(self, request: KeyWatch | int) -> None:
         self.requests.append(request)
         self.has_request.set()
+
+    def cancel_watch(self, watch: KeyWatch) -> None:
+        if self.idle_watches.get(watch.key) is watch:
+            del self.idle_watches[watch.key]
+        if (watch_id := self.watch_ids.pop(watch, None)) is not None:
+            del self.watches[watch_id]
+            self.add_request(watch_id)
+
+    def retain_watch(self, watch: KeyWatch) -> None:
+        if watch in self.watch_ids:
+            self.idle_watches[watch.key] = watch
+            asyncio.get_running_loop().call_later(_IDLE_TIMEOUT, self.cancel_watch, watch)
+
+    def add_watch(self, watch: KeyWatch) -> None:
+        """Take over the key's idle watch, or else request a new one."""
+        idle = self.idle_watches.pop(watch.key, None)
+        if not idle:
+            self.add_request(watch)
+            return
+        self.watch_ids[watch] = self.watch_ids.pop(idle)
+        self.watches[self.watch_ids[watch]] = watch
+        if idle.last_event:
+            watch.record_event(idle.last_event)
 
 
 class KeyWatcher:
@@ -68,36 +103,25 @@ class KeyWatcher:
         if delay:
             asyncio.get_running_loop().call_later(delay, self.add_watch, watch, 0)
             return
-        self._register_watch(watch)
+        self._watches[watch] = lambda _: self._retain_watch(watch)
+        watch.context.add_callback(self._watches[watch])
         self._has_watch.set()
         if self._stream:
-            self._stream.add_request(watch)
-
-    def replace_watch(self, previous: KeyWatch, watch: KeyWatch) -> bool:
-        """Pass the further events of previous to watch, without a request. Return False if the stream lacks it."""
-        if not self._stream or previous not in self._stream.watch_ids or watch.context.has_ended():
-            return False
-        watch_id = self._stream.watch_ids.pop(previous)
-        self._stream.watch_ids[watch] = watch_id
-        self._stream.watches[watch_id] = watch
-        self._register_watch(watch)
-        self._remove_watch(previous)
-        return True
-
-    def _register_watch(self, watch: KeyWatch) -> None:
-        self._watches[watch] = lambda _: self._remove_watch(watch)
-        watch.context.add_callback(self._watches[watch])
+            self._stream.add_watch(watch)
 
     def _remove_watch(self, watch: KeyWatch) -> None:
-        if callback := self._watches.pop(watch, None):
-            watch.context.remove_callback(callback)
+        watch.context.remove_callback(self._watches.pop(watch))
         if not self._watches:
             self._has_watch.clear()
-        if self._stream and (watch_id := self._stream.watch_ids.pop(watch, None)) is not None:
-            del self._stream.watches[watch_id]
-            self._stream.add_request(watch_id)
+
+    def _retain_watch(self, watch: KeyWatch) -> None:
+        self._remove_watch(watch)
+        if self._stream and not self._cluster_context.has_ended():
+            self._stream.retain_watch(watch)
 
     def _end_watch(self, watch: KeyWatch, refusal: RequestError | None) -> None:
+        if self._stream:
+            self._stream.cancel_watch(watch)
         if watch in self._watches:
             self._remove_watch(watch)
             watch.handle_end(refusal)
@@ -166,8 +190,7 @@ class KeyWatcher:
         elif not response.events:
             watch.revision = max(watch.revision, response.header.revision)
         for event in response.events:
-            watch.revision = max(watch.revision, event.key_value.mod_revision)
-            watch.handle_event(event.key_value)
+            watch.record_event(event.key_value)
 
     def _handle_cancellation(self, stream: _Stream, watch: KeyWatch, response: pb.WatchResponse) -> None:
         if response.compact_revision > 0:

@@ -13,7 +13,7 @@ from .transactions import decode_key
 
 
 class Worker(Contender):
-    """One claim. With claims_next, its completion creates the worker for the next claim, which takes over its watch."""
+    """One claim. With claims_next, its completion creates the worker for the next claim."""
 
     queues_again_after_loss = True
 
@@ -65,10 +65,10 @@ class Worker(Contender):
                 if get_failure(error).reason == coordination.Failure.REASON_FENCE_FAILED:
                     raise LockLostError(f"a lock in fences was lost: {error}") from None
                 raise
-            if isinstance(response, coordination.CompleteResponse):
-                self._start_successor(response.contender, response.job, send_time)
-            else:
-                self._start_successor(response, coordination.Job(), send_time)
+        if isinstance(response, coordination.CompleteResponse):
+            self._start_successor(response.contender, response.job, send_time)
+        else:
+            self._start_successor(response, coordination.Job(), send_time)
 
     def _start_successor(self, stored: coordination.Contender, job: coordination.Job, send_time: float) -> None:
         if not stored.token:
@@ -77,9 +77,7 @@ class Worker(Contender):
         successor.send_time = send_time
         successor.job = job
         self._reserved_names = []
-        successor._record_contender(stored, self._watch)
-        for event in self._deferred_events:
-            successor._handle_event(event)
+        successor._record_contender(stored)
         successor.start_lifecycle()
         if self._lease.context.has_ended() or not self.claims_next:
             successor.request_release(self._lease.context.get_cause() or ClosedError("the iteration has ended"))
