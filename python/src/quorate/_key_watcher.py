@@ -22,7 +22,7 @@ _IDLE_TIMEOUT = 0.2
 
 @dataclasses.dataclass(eq=False)
 class KeyWatch:
-    """Lasts until context ends, or until handle_end is called. Of the events before its start, it may get only the last."""
+    """Lasts until context ends, or until handle_end is called. Of past events it may get only the last."""
 
     context: Context
     key: bytes
