@@ -13,7 +13,6 @@ from google.protobuf.message import Message
 import quorate
 from quorate import Item, Put
 from quorate._context import Context
-from quorate._key_watcher import KeyWatch, _Stream
 
 NAME = "jobs/queue"
 
@@ -83,15 +82,10 @@ def test_loop_takes_one_command_for_each_job_and_one_watch(
     client: quorate.Client, work_queue: quorate.WorkQueue, interceptors: Interceptors, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     calls: collections.Counter[str] = collections.Counter()
-    add_request = _Stream.add_request
 
     async def count_call(_: Context, request: Message, send: Send) -> object:
         calls[type(request).__name__] += 1
         return await send()
-
-    def count_watch_request(stream: _Stream, request: KeyWatch | int) -> None:
-        calls["WatchRequest"] += 1
-        add_request(stream, request)
 
     monkeypatch.setattr("quorate._key_watcher._IDLE_TIMEOUT", TIMEOUT)
     with work_queue.iterate_jobs() as jobs:
@@ -99,7 +93,9 @@ def test_loop_takes_one_command_for_each_job_and_one_watch(
         wait_until(lambda: list_workers(client))
         work_queue.submit_items("first")
         job = first.result()
-        monkeypatch.setattr(_Stream, "add_request", count_watch_request)
+        stream = job._contender._key_watcher._stream
+        assert stream
+        watch_ids = list(stream.watches)
         interceptors.update(dict.fromkeys(["Claim", "Complete", "Wait", "Release", "ListContenders"], count_call))
         for index in range(10):
             # The next item arrives before or after the completion.
@@ -111,6 +107,7 @@ def test_loop_takes_one_command_for_each_job_and_one_watch(
             job = next(jobs)
             assert job.value == b"%d" % index
         assert calls == {"CompleteRequest": 10}
+        assert list(stream.watches) == watch_ids
         break_lock(client, job)
         assert job.wait_until_ended(TIMEOUT)
 
