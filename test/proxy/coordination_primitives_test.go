@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -107,4 +108,33 @@ func TestQueuesBarriersAndCountersWorkOnEveryPath(t *testing.T) {
 		c.checkCounter()
 		c.checkBarrier()
 	})
+}
+
+// The items have the largest size, and fill the database.
+func TestWorkerEmptiesAQueueInAFullDatabase(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--quota", "2MiB"}})
+	host, _ := startTiers(c)
+	conn := dialWithoutRetries(t, host.ClientAddress)
+	caller := coordinationCaller{cpb.NewCoordinationClient(conn), t, newContext(t), conn, []byte("q")}
+	leaseID := caller.grantLease()
+	submitItem := func(id string) error {
+		item := &cpb.Item{Id: []byte(id), Value: make([]byte, 1<<20)}
+		_, err := caller.Submit(caller.ctx, &cpb.SubmitRequest{Name: caller.name, Items: []*cpb.Item{item}})
+		return err
+	}
+	testutil.RequireNoError(t, errors.Join(submitItem("first"), submitItem("second")))
+	caller.requireFailure(submitItem("third"), codes.ResourceExhausted, 0)
+	_, err := caller.Claim(caller.ctx, &cpb.ClaimRequest{Name: []byte("empty"), Lease: leaseID})
+	caller.requireFailure(err, codes.ResourceExhausted, 0)
+	for range 2 {
+		claim := testutil.RequireResult(caller.Claim(caller.ctx, &cpb.ClaimRequest{Name: caller.name, Lease: leaseID}))(t)
+		if valueBytes := len(claim.Job.GetItem().GetValue()); valueBytes != 1<<20 {
+			t.Fatalf("the job's value has %d bytes, expected 1 MiB", valueBytes)
+		}
+		testutil.RequireResult(caller.Complete(caller.ctx, &cpb.CompleteRequest{
+			Key: claim.Contender.Key, Lease: leaseID, Token: claim.Contender.Token, ItemRevision: claim.Job.ItemRevision,
+		}))(t)
+	}
+	testutil.RequireNoError(t, submitItem("third"))
 }

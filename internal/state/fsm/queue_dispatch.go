@@ -111,8 +111,9 @@ func (m *Machine) grantItem(name []byte, waiting *workqueue.Entry) Cost {
 		m.queues.Remove(name, waiting)
 		return 0
 	}
-	if worker.Lease == 0 || !m.isStillPermitted(worker) {
-		// Without a lease, nothing would return the item.
+	// Without a lease, nothing would return the item. Among leases that expire together, it would use up its attempts.
+	if target := m.leases.Find(worker.Lease); !isRenewable(target) || target.Deadline <= m.GetLogTime() ||
+		!m.isStillPermitted(worker) {
 		return m.deleteContender(worker)
 	}
 	transaction := m.store.Begin()

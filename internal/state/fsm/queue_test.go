@@ -123,6 +123,21 @@ func TestCompleteRunsItsOperationsInOneRevisionOrNotAtAll(t *testing.T) {
 	requireEqual(t, "the bytes of the empty table", m.queues.GetBytes(), 0)
 }
 
+func TestItemPassesWorkersWhoseLeasesExpireWithItsClaim(t *testing.T) {
+	m := newLockMachine(t)
+	m.applyRequest(buildSubmit("q", "x"))
+	for leaseID := int64(1); leaseID <= 5; leaseID++ {
+		m.setLogTime(time.Duration(leaseID) * time.Millisecond)
+		m.renewLease(leaseID)
+		m.claimItem("q", leaseID)
+	}
+	m.setLogTime(time.Second)
+	m.renewLease(5)
+	m.setLogTime(lockTestTTLSeconds*time.Second + 500*time.Millisecond)
+	m.requireQueue("q", "q/5:granted")
+	requireEqual(t, "the attempt", m.claimItem("q", 5).Job.Attempt, 2)
+}
+
 func TestNameIsEitherAQueueOrALock(t *testing.T) {
 	m := newLockMachine(t)
 	lock := m.acquireLock("lock", 1)
