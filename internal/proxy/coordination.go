@@ -15,7 +15,8 @@ import (
 func listCoordinationMethods() []*method {
 	var methods []*method
 	for _, path := range []string{
-		coordinationpb.Coordination_ListContenders_FullMethodName, coordinationpb.Coordination_ListQueues_FullMethodName,
+		coordinationpb.Coordination_ListContenders_FullMethodName,
+		coordinationpb.Coordination_ListQueues_FullMethodName,
 	} {
 		methods = append(methods, &method{path: path, isRepeatable: true, convertError: explainUnknownMethod})
 	}

@@ -8,7 +8,8 @@ import (
 // MaxSubmittedItems limits the items of one SubmitRequest.
 const MaxSubmittedItems = 128
 
-// The field duplicate_indexes of coordinationpb.SubmitResponse, and the field job of ClaimResponse and CompleteResponse.
+// The field duplicate_indexes of coordinationpb.SubmitResponse, and the field job of ClaimResponse and
+// CompleteResponse.
 const (
 	SubmitDuplicatesField = 2
 	ClaimJobField         = 3

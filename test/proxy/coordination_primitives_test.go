@@ -37,11 +37,12 @@ func (c coordinationCaller) checkCounter() {
 
 func (c coordinationCaller) checkBarrier() {
 	request := &cpb.ArriveRequest{Name: c.formatKey("-barrier"), Participant: []byte("first"), ParticipantCount: 2}
-	if response := testutil.RequireResult(c.Arrive(c.ctx, request))(c.t); response.IsOpen || response.ArrivedCount != 1 {
+	response := testutil.RequireResult(c.Arrive(c.ctx, request))(c.t)
+	if response.IsOpen || response.ArrivedCount != 1 {
 		c.t.Errorf("the first arrival returned %v, expected a count of 1", response)
 	}
 	request.Participant = []byte("second")
-	response := testutil.RequireResult(c.Arrive(c.ctx, request))(c.t)
+	response = testutil.RequireResult(c.Arrive(c.ctx, request))(c.t)
 	if value := c.readValue(c.formatKey("-barrier/open")); !response.IsOpen || value != "1" {
 		c.t.Errorf("the last arrival returned %v, and NAME/open has %q, expected an open generation", response, value)
 	}
@@ -51,7 +52,8 @@ func (c coordinationCaller) checkBarrier() {
 }
 
 func (c coordinationCaller) checkWorkQueue() {
-	claim := testutil.RequireResult(c.Claim(c.ctx, &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease(), Epoch: 1}))(c.t)
+	request := &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease(), Epoch: 1}
+	claim := testutil.RequireResult(c.Claim(c.ctx, request))(c.t)
 	worker := claim.Contender
 	requireState := c.watchStates(worker)
 	requireState(cpb.ContenderState_CONTENDER_STATE_WAITING)
@@ -128,12 +130,14 @@ func TestWorkerEmptiesAQueueInAFullDatabase(t *testing.T) {
 	_, err := caller.Claim(caller.ctx, &cpb.ClaimRequest{Name: []byte("empty"), Lease: leaseID})
 	caller.requireFailure(err, codes.ResourceExhausted, 0)
 	for range 2 {
-		claim := testutil.RequireResult(caller.Claim(caller.ctx, &cpb.ClaimRequest{Name: caller.name, Lease: leaseID}))(t)
+		request := &cpb.ClaimRequest{Name: caller.name, Lease: leaseID}
+		claim := testutil.RequireResult(caller.Claim(caller.ctx, request))(t)
 		if valueBytes := len(claim.Job.GetItem().GetValue()); valueBytes != 1<<20 {
 			t.Fatalf("the job's value has %d bytes, expected 1 MiB", valueBytes)
 		}
 		testutil.RequireResult(caller.Complete(caller.ctx, &cpb.CompleteRequest{
-			Key: claim.Contender.Key, Lease: leaseID, Token: claim.Contender.Token, ItemRevision: claim.Job.ItemRevision,
+			Key: claim.Contender.Key, Lease: leaseID, Token: claim.Contender.Token,
+			ItemRevision: claim.Job.ItemRevision,
 		}))(t)
 	}
 	testutil.RequireNoError(t, submitItem("third"))

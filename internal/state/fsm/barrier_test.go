@@ -141,7 +141,8 @@ func TestRandomArrivalsAndAdditionsMatchTheReference(t *testing.T) {
 		case choice < 20:
 			delta := random.Int64N(200) - 100
 			reference.counter += delta
-			response := decodeResponse[coordinationpb.AddResponse](t, replicas.applyRequest(buildAdd("c", delta)).Response)
+			result := replicas.applyRequest(buildAdd("c", delta))
+			response := decodeResponse[coordinationpb.AddResponse](t, result.Response)
 			requireEqual(t, "the counter", response.Value, reference.counter)
 		default:
 			generation := []uint64{max(reference.openCount, 1) - 1, reference.openCount + 1, reference.openCount}

@@ -43,7 +43,8 @@ func parseCounter(record *kv.KeyValue) (int64, error) {
 		record.Key, record.Value)
 }
 
-// buildCounterPut returns the put that adds delta to the counter key, and the sum. The put is valid until the next call.
+// buildCounterPut returns the put that adds delta to the counter key, and the sum.
+// The put is valid until the next call.
 func (m *Machine) buildCounterPut(key []byte, delta int64) (put *wire.PutRequest, sum int64, err error) {
 	record := m.store.GetUncommitted(key)
 	number, err := parseCounter(&record)

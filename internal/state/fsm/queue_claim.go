@@ -29,8 +29,9 @@ var (
 		"the key of a fence does not have the fence's token as its create revision")
 	errWorkerValue = newFailure(coordinationpb.Failure_REASON_DEFINITION_MISMATCH,
 		"the value of a worker's key is its job, so Proclaim cannot change it")
-	errOperationKind = status.Error(codes.InvalidArgument, "quorate: an operation of Complete must be a put or a delete")
-	errPutOfClaim    = status.Error(codes.InvalidArgument,
+	errOperationKind = status.Error(codes.InvalidArgument,
+		"quorate: an operation of Complete must be a put or a delete")
+	errPutOfClaim = status.Error(codes.InvalidArgument,
 		"quorate: an operation of Complete must not put the key of the worker or of its item")
 )
 
@@ -165,7 +166,8 @@ func (m *Machine) checkWorkerPut(put *wire.PutRequest, target *lease.Lease) erro
 	return cmp.Or(m.checkRestoreDelay(), m.checkTryLock(put))
 }
 
-// createWorker commits put, and adds the worker to the response. It claims item, whose key has record, unless that is nil.
+// createWorker commits put, and adds the worker to the response.
+// It claims item, whose key has record, unless that is nil.
 func (m *Machine) createWorker(put *wire.PutRequest, origin coord.Origin, item *workqueue.Entry, record *kv.KeyValue) {
 	state := kv.ContenderWaiting
 	if item != nil {
@@ -292,7 +294,8 @@ func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Ent
 func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target *lease.Lease, owner []byte) {
 	options := wire.AcquireOptions{Lease: target.ID, Value: owner}
 	put := m.buildWorkerPut(&wire.AcquireRequest{AcquireOptions: options, Name: worker.GetName()})
-	if m.store.GetUncommitted(put.Key).Version != 0 || len(owner) > maxOwnerBytes || m.checkWorkerPut(put, target) != nil {
+	if m.store.GetUncommitted(put.Key).Version != 0 || len(owner) > maxOwnerBytes ||
+		m.checkWorkerPut(put, target) != nil {
 		return
 	}
 	item, record := m.findClaimableItem(worker.GetName())

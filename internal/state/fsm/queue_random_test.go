@@ -186,7 +186,8 @@ func (s *queueSimulation) applySubmit(request *coordinationpb.SubmitRequest) {
 		return
 	}
 	actual := decodeResponse[coordinationpb.SubmitResponse](r.t, result.Response).DuplicateIndexes
-	r.requireTrue(!hasPlainKey && slices.Equal(actual, expected), "the duplicates are %v, expected %v", actual, expected)
+	r.requireTrue(!hasPlainKey && slices.Equal(actual, expected),
+		"the duplicates are %v, expected %v", actual, expected)
 }
 
 func (s *queueSimulation) applyComplete(request *coordinationpb.CompleteRequest) {
@@ -196,7 +197,8 @@ func (s *queueSimulation) applyComplete(request *coordinationpb.CompleteRequest)
 	resultVersion := s.slow.readRecord("result").Version
 	result := s.applyRequest(request)
 	r.requireTrue((result.Err == nil) == isExpected, "the error of %v is %v", request, result.Err)
-	r.requireTrue((s.slow.readRecord("result").Version > resultVersion) == isExpected, "the operation's outcome differs")
+	r.requireTrue((s.slow.readRecord("result").Version > resultVersion) == isExpected,
+		"the operation's outcome differs")
 	if !isExpected {
 		r.eventCounts["refused completion"]++
 		return

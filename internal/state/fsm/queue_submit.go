@@ -168,7 +168,8 @@ func (m *Machine) isDuplicateItem(key []byte, sinceRevision int64) (bool, error)
 			return true, nil
 		}
 		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_KEY_EXISTS}
-		return false, failure.NewError("quorate: the key %.256q exists, but Submit has not created it; delete it first", key)
+		return false, failure.NewError(
+			"quorate: the key %.256q exists, but Submit has not created it; delete it first", key)
 	}
 	if sinceRevision == 0 {
 		return false, nil
@@ -211,7 +212,8 @@ func (m *Machine) executeSubmission(request *wire.SubmitRequest, policy *workque
 		}
 		e.executePut(put)
 		position := workqueue.Position{
-			Revision: revision, Priority: request.Items[index].Priority, Index: uint8(index), State: workqueue.StateReady,
+			Revision: revision, Priority: request.Items[index].Priority, Index: uint8(index),
+			State: workqueue.StateReady,
 		}
 		m.queues.Insert(request.Name, &workqueue.Entry{Position: position, ItemKey: string(put.Key), Policy: policy})
 		m.totalCost += queueEntryCost

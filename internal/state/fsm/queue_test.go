@@ -162,7 +162,8 @@ func TestInvalidQueueRequestsAreRefusedBeforeTheirProposal(t *testing.T) {
 		return request
 	}
 	for index, request := range []proto.Message{
-		buildSubmit("q"), buildSubmit("", "x"), buildSubmit("q", ""), buildSubmit("q/items", "x"), buildClaim("q/items/a", 1),
+		buildSubmit("q"), buildSubmit("", "x"), buildSubmit("q", ""), buildSubmit("q/items", "x"),
+		buildClaim("q/items/a", 1),
 		buildSubmit("q", strings.Repeat("x", maxIdentifierBytes+1)), buildClaim("q", 0),
 		buildSubmit("q", strings.Split(strings.Repeat("x", wire.MaxSubmittedItems+1), "")...),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.Items[0].Value = make([]byte, maxItemValueBytes+1) }),
@@ -225,7 +226,8 @@ func TestWorkersEmptyAQueueThatHasFilledItsQuota(t *testing.T) {
 	requireQuotaError := func(request proto.Message) {
 		var result Result
 		m.Apply(m.buildCommand(request), &result)
-		requireEqual(t, fmt.Sprint("the quota in ", result.Err), strings.Contains(fmt.Sprint(result.Err), "quota"), true)
+		requireEqual(t, fmt.Sprint("the quota in ", result.Err),
+			strings.Contains(fmt.Sprint(result.Err), "quota"), true)
 	}
 	requireQuotaError(buildSubmit("q", "y"))
 	claim := m.claimItem("q", 1)
