@@ -39,6 +39,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [shares-and-groups](shares-and-groups.md) | Semaphores and groups under lazy range deletes |
 | | [lock-any-in-apply](lock-any-in-apply.md) | Finding a free name of a set, and its waiter, without a scan |
 | | [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
+| | [work-queue](work-queue.md) | Work queues in apply: a replicated table, and its sweep after large deletes |
+| | [barriers-and-counters](barriers-and-counters.md) | Barriers and counters as keys, and the cost of counting arrivals |
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
