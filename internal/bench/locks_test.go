@@ -86,10 +86,15 @@ func TestQueuedLocksReportTheirCosts(t *testing.T) {
 
 func TestQueuedLocksSurviveLossOfLeader(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{})
-	leader := c.WaitForLeader()
 	workload := newSmallLocks(locks.LeanClient)
 	workload.ClientCount = 6
+	requireSurvivalOfLeaderLoss(t, workload)
+}
+
+func requireSurvivalOfLeaderLoss(t *testing.T, workload driver.Workload) {
+	t.Helper()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
 	options := newLockOptions(locks.LeanClient, c.GetEndpoints()...)
 	options.Duration = 2 * time.Second
 	isKilled := false
@@ -209,17 +214,25 @@ func TestEachLockCheckFailsOnItsFault(t *testing.T) {
 			t.Parallel()
 			replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
 			options := newLockOptions(testCase.client, testCase.fault.startProxy(t, replica.ClientAddress))
-			options.DrainTimeout = time.Second
-			for ; ; options.Duration *= 2 {
-				result := runWorkload(t, options, newSmallLocks(testCase.client))
-				if hasViolation(result, testCase.expected, testCase.description) {
-					return
-				}
-				if options.Duration > maxDoubledDuration {
-					t.Fatalf("expected %s with %q:\n%s", testCase.expected, testCase.description, result.FormatSummary())
-				}
-			}
+			requireViolation(t, options, newSmallLocks(testCase.client), testCase.expected, testCase.description)
 		})
+	}
+}
+
+// requireViolation doubles the duration while it is too short for the fault to show.
+func requireViolation(
+	t *testing.T, options driver.Options, workload driver.Workload, expected report.Violation, description string,
+) {
+	t.Helper()
+	options.DrainTimeout = time.Second
+	for ; ; options.Duration *= 2 {
+		result := runWorkload(t, options, workload)
+		if hasViolation(result, expected, description) {
+			return
+		}
+		if options.Duration > maxDoubledDuration {
+			t.Fatalf("expected %s with %q:\n%s", expected, description, result.FormatSummary())
+		}
 	}
 }
 

@@ -1,51 +1,99 @@
 #!/bin/bash
-# Usage: queued-locks.sh handover|join|many|leases [TOPOLOGY...]
-# Runs one group of journal/lock-benchmark.md with three replicas, a fresh cluster for each line, and prints one line
-# per run. SERVER_CORES (0-11) go to the replicas, and QUORATE (bin/quorate) is the server.
+# Usage: queued-locks.sh GROUP[,GROUP...] [TOPOLOGY...]
+# Runs groups of journal/lock-benchmark.md with three replicas, a fresh cluster for each line, and prints one line per run.
+# The groups are handover, join, many, leases, semaphore, any, queue, counter, barrier and cost. `primitives` stands for
+# the five after leases. SERVER_CORES (0-11) go to the replicas, and QUORATE (bin/quorate) is the server.
+# PROXY_FLAGS, such as "--proxies 3 --proxy-cores 12-23 --client-cores 24-31", apply to the topologies with proxies.
 set -u
-group=$1
+groups=${1/primitives/semaphore,any,queue,counter,barrier}
 shift
 topologies=${*:-direct aggregated deployed}
 
 run_workload() {
-	local topology=$1
-	shift
+	local proxy_flags=${PROXY_FLAGS:-}
+	[ "$topology" = direct ] && proxy_flags=
 	echo -n "$topology $*: "
+	# shellcheck disable=SC2086
 	bin/quorate-bench run-local -q --system "q=${QUORATE:-bin/quorate}" --replicas 3 \
-		--server-cores "${SERVER_CORES:-0-11}" --topology "$topology" -- \
-		queued-locks --duration "${DURATION:-5s}" --lock-client "$@" 2>&1 |
-		grep -oE "($figures) [0-9.]+|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}" | paste -sd,
+		--server-cores "${SERVER_CORES:-0-11}" --topology "$topology" $proxy_flags -- \
+		"$@" --duration "${DURATION:-5s}" --warmup "${WARMUP:-3s}" 2>&1 |
+		grep -oE "($figures) [0-9.]+|$rates|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}|$failures" |
+		paste -sd,
 }
 
+run_locks() {
+	run_workload queued-locks --lock-client "$@"
+}
+
+failures='(refusals|timeouts|dropped|leases_lost) [1-9][0-9]*'
 for topology in $topologies; do
-	case $group in
-	handover)
-		figures='grants/s|entries/grant|events/grant'
-		for waiter_count in ${WAITER_COUNTS:-100 1000 10000}; do
-			run_workload "$topology" package --waiters "$waiter_count"
-			run_workload "$topology" mutex --waiters "$waiter_count" --join-timeout 10m
-		done
-		;;
-	join)
-		figures='grants/s|entries/grant|events/grant|join s|bytes/contender'
-		run_workload "$topology" package --waiters 30000
-		run_workload "$topology" package --waiters 60000
-		run_workload "$topology" lean --waiters 30000 --rejoin=false --ttl 10m
-		;;
-	many)
-		figures='grants/s|handover p99 ms|µs/grant'
-		for client in lean package service; do
-			run_workload "$topology" "$client" --locks 8000 --waiters 7 --hold 100ms
-		done
-		run_workload "$topology" lean --locks 8000 --waiters 7 --hold 100ms --skew 0.99
-		;;
-	leases)
-		figures=leases
-		run_workload "$topology" package --locks 8000 --waiters 0 --clients 200 --hold 1h
-		;;
-	*)
-		echo "group is $group, expected handover, join, many or leases" >&2
-		exit 1
-		;;
-	esac
+	for group in ${groups//,/ }; do
+		rates='^$^'
+		case $group in
+		handover)
+			figures='grants/s|entries/grant|events/grant'
+			for waiter_count in ${WAITER_COUNTS:-100 1000 10000}; do
+				run_locks package --waiters "$waiter_count"
+				run_locks mutex --waiters "$waiter_count" --join-timeout 10m
+			done
+			;;
+		join)
+			figures='grants/s|entries/grant|events/grant|join s|bytes/contender'
+			run_locks package --waiters 30000
+			run_locks package --waiters 60000
+			run_locks lean --waiters 30000 --rejoin=false --ttl 10m
+			;;
+		many)
+			figures='grants/s|handover p99 ms|µs/grant'
+			for client in lean package service; do
+				run_locks "$client" --locks 8000 --waiters 7 --hold 100ms
+			done
+			run_locks lean --locks 8000 --waiters 7 --hold 100ms --skew 0.99
+			;;
+		leases)
+			figures=leases
+			run_locks package --locks 8000 --waiters 0 --clients 200 --hold 1h
+			;;
+		semaphore)
+			figures='grants/s|handover p99 ms'
+			run_locks package --capacity 50 --waiters 1000 --hold 100ms
+			;;
+		any)
+			figures='grants/s|handover p(50|99) ms'
+			for waiter_count in 10 10000; do
+				run_locks package --any --locks 8000 --waiters "$waiter_count" --hold 8s
+			done
+			;;
+		queue)
+			figures='grants/s|claim p(50|99) ms|µs/grant|requests/grant'
+			run_workload work-queue --workers 60000 --jobs-per-second 50000
+			run_workload work-queue --lock-client package --workers 10000 --jobs-per-second 5000
+			figures='grants/s|µs/grant|requests/grant'
+			run_workload work-queue --items 1000000
+			;;
+		counter)
+			figures='^$^'
+			rates='[0-9]+ requests/s'
+			run_workload add
+			run_workload put --value-size 16
+			;;
+		barrier)
+			figures='barrier (p50|max) ms|µs/grant'
+			run_workload barrier --participants 100000
+			;;
+		cost)
+			# Each waiter has a lease. The long TTL keeps their renewals out of the cost of a grant.
+			figures='grants/s|server µs/grant'
+			for waiter_count in ${WAITER_COUNTS:-100 60000}; do
+				run_locks lean --capacity 1000 --hold 100ms --waiters "$waiter_count" --ttl 10m
+				run_locks lean --any --locks 8000 --hold 800ms --waiters "$waiter_count" --ttl 10m
+				run_workload work-queue --jobs-per-second 10000 --workers "$waiter_count" --clients 100 --ttl 10m
+			done
+			;;
+		*)
+			echo "group is $group, expected one that the head of $0 names" >&2
+			exit 1
+			;;
+		esac
+	done
 done

@@ -48,6 +48,11 @@ func AppendCount(buffer []byte, keys Range) []byte {
 	return appendInteger(AppendRange(buffer, keys), 9, 1)
 }
 
+// AppendPage appends a RangeRequest for at most limit keys.
+func AppendPage(buffer []byte, keys Range, limit int) []byte {
+	return appendInteger(AppendRange(buffer, keys), 3, int64(limit))
+}
+
 // AppendPut appends a PutRequest.
 func AppendPut(buffer, key, value []byte, leaseID int64) []byte {
 	buffer = appendBytes(appendBytes(buffer, 1, key), 2, value)
@@ -89,9 +94,14 @@ func AppendTxnPut(buffer []byte, branch Branch, key, value []byte, leaseID int64
 
 // AppendTxnDelete appends the deletion of key to a TxnRequest.
 func AppendTxnDelete(buffer []byte, branch Branch, key []byte) []byte {
+	return AppendTxnDeleteRange(buffer, branch, Range{Key: key})
+}
+
+// AppendTxnDeleteRange appends the deletion of keys to a TxnRequest.
+func AppendTxnDeleteRange(buffer []byte, branch Branch, keys Range) []byte {
 	buffer, outer := beginMessage(buffer, protowire.Number(branch))
 	buffer, inner := beginMessage(buffer, 3)
-	return endMessage(endMessage(AppendRange(buffer, Range{Key: key}), inner), outer)
+	return endMessage(endMessage(AppendRange(buffer, keys), inner), outer)
 }
 
 // AppendWatchCreate appends a WatchRequest that creates the watch watchID.

@@ -28,14 +28,19 @@ type Response struct {
 	// Succeeded and DeletedCount are set by DecodeTxn.
 	Succeeded    bool
 	DeletedCount int64
-	// Count is that of the last range.
+	// Count is that of the last range. It is also the count of DecodeSubmit, DecodeArrive and DecodeAdd.
 	Count int64
 	// LeaseID, TTLSeconds and LossRevision are set by DecodeLease.
 	LeaseID, TTLSeconds, LossRevision int64
-	// LockKey is set by DecodeLock and DecodeAcquire.
+	// LockKey is set by DecodeLock.
 	LockKey []byte
-	// Token and ContenderState are set by DecodeAcquire, and the latter by DecodeRelease.
-	Token, ContenderState int64
+	// Contender is set by DecodeAcquire and DecodeClaim, and its State by DecodeRelease.
+	// Holder is set by DecodeAcquire.
+	Contender, Holder Contender
+	// Job is set by DecodeClaim. It is encoded, as in a worker's key.
+	Job []byte
+	// IsOpen is set by DecodeArrive.
+	IsOpen bool
 
 	// reader is a field so that passing it to a function value does not allocate.
 	reader fieldReader

@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true, SilenceErrors: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.AddGroup(&cobra.Group{ID: workloadGroup, Title: "Workloads:"})
-	root.AddCommand(newFleetCommand(), newQueuedLocksCommand())
+	root.AddCommand(newFleetCommand(), newQueuedLocksCommand(), newWorkQueueCommand(), newBarrierCommand())
 	root.AddCommand(newBroadcastCommand(), newBurstCommand(), newBulkCommand())
 	for _, operation := range single.Operations {
 		root.AddCommand(newSingleCommand(operation))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/bench/report"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
@@ -176,10 +177,12 @@ func (f CompleterFunc) CompleteCall(response []byte, err error) { f(response, er
 // Call is the reusable state of a unary call.
 type Call struct {
 	// Request is the encoded message. It must not change until the call completes.
-	Request   []byte
-	shard     *Shard
-	method    Method
-	completer Completer
+	Request []byte
+	// ExpectedReason, if set, is a failure that belongs to the protocol, and so is not counted.
+	ExpectedReason coordinationpb.Failure_Reason
+	shard          *Shard
+	method         Method
+	completer      Completer
 }
 
 // Send starts call. It is never retried.
@@ -207,7 +210,7 @@ func (c *Call) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err e
 
 func (c *Call) completeCall(response []byte, err error) {
 	c.shard.outstandingCount--
-	if err != nil {
+	if err != nil && (c.ExpectedReason == 0 || coordinationpb.GetFailure(err).GetReason() != c.ExpectedReason) {
 		c.shard.CountError(err)
 	}
 	c.completer.CompleteCall(response, err)

@@ -55,9 +55,14 @@ const (
 	Lock
 	Unlock
 	Acquire
+	AcquireAny
 	Release
 	ListContenders
-	Renew
+	Submit
+	Claim
+	Complete
+	Arrive
+	Add
 	// LowLatencyWatch is a Watch whose events a replica does not batch. The stock client sends it as a Watch.
 	LowLatencyWatch
 	// Echo is not an RPC: the server returns the bytes that it receives.
@@ -80,7 +85,12 @@ var methodPaths = [methodCount]string{
 	Acquire:         coordinationpb.Coordination_Acquire_FullMethodName,
 	Release:         coordinationpb.Coordination_Release_FullMethodName,
 	ListContenders:  coordinationpb.Coordination_ListContenders_FullMethodName,
-	Renew:           coordinationpb.Coordination_Renew_FullMethodName,
+	AcquireAny:      coordinationpb.Coordination_AcquireAny_FullMethodName,
+	Submit:          coordinationpb.Coordination_Submit_FullMethodName,
+	Claim:           coordinationpb.Coordination_Claim_FullMethodName,
+	Complete:        coordinationpb.Coordination_Complete_FullMethodName,
+	Arrive:          coordinationpb.Coordination_Arrive_FullMethodName,
+	Add:             coordinationpb.Coordination_Add_FullMethodName,
 	LowLatencyWatch: etcdserverpb.Watch_Watch_FullMethodName,
 }
 

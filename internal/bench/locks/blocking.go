@@ -71,14 +71,15 @@ func (*blockingLocker) cancelWait() {}
 
 // packageClient is an unmodified client.Client.
 type packageClient struct {
+	*population
 	client *client.Client
 }
 
-func newPackageClient(w *workload, hostIndex int) (lockClient, error) {
-	config := w.run.BuildPackageConfig(hostIndex)
-	config.TTL = w.TTL
+func newPackageClient(p *population, hostIndex int) (lockClient, error) {
+	config := p.run.BuildPackageConfig(hostIndex)
+	config.TTL = p.config.TTL
 	created, err := client.New(config)
-	return packageClient{created}, err
+	return packageClient{p, created}, err
 }
 
 func (p packageClient) connect(ctx context.Context) error {
@@ -88,7 +89,7 @@ func (p packageClient) connect(ctx context.Context) error {
 
 func (p packageClient) newLocker(c *contender) locker {
 	lock := func(ctx context.Context) (grant, func() error, error) {
-		held, err := p.client.Lock(ctx, c.lock.name)
+		held, err := p.acquireLock(ctx, c.workload, c.lock.name)
 		if err != nil {
 			return grant{}, nil, err
 		}
@@ -99,6 +100,16 @@ func (p packageClient) newLocker(c *contender) locker {
 	return &blockingLocker{contender: c, prepareLock: func() lockFunc { return lock }, finishLock: func() {}}
 }
 
+func (p packageClient) acquireLock(ctx context.Context, w *workload, name string) (*client.Lock, error) {
+	switch {
+	case w.TakesAny:
+		return p.client.LockAny(ctx, w.names...)
+	case w.Capacity > 1:
+		return p.client.Semaphore(name, int64(w.Capacity)).Acquire(ctx, 1)
+	}
+	return p.client.Lock(ctx, name)
+}
+
 func (p packageClient) close() []int64 {
 	// After an error, the leases expire by themselves.
 	_ = p.client.Close()
@@ -107,9 +118,9 @@ func (p packageClient) close() []int64 {
 
 // stockClient is an unmodified etcd client, for concurrency.Mutex and the Lock service.
 type stockClient struct {
-	workload *workload
-	client   *clientv3.Client
-	pool     leasePool[stockLease]
+	config ClientConfig
+	client *clientv3.Client
+	pool   leasePool[stockLease]
 	// leaseIDs holds every lease that was granted.
 	mutex    sync.Mutex
 	leaseIDs []int64
@@ -121,9 +132,9 @@ type stockLease struct {
 	session *concurrency.Session
 }
 
-func newStockClient(w *workload, hostIndex int) (lockClient, error) {
-	created, err := w.run.NewHostClient(hostIndex)
-	return &stockClient{workload: w, client: created}, err
+func newStockClient(p *population, hostIndex int) (lockClient, error) {
+	created, err := p.run.NewHostClient(hostIndex)
+	return &stockClient{config: p.config, client: created}, err
 }
 
 func (s *stockClient) connect(ctx context.Context) error {
@@ -137,10 +148,10 @@ func (s *stockClient) newLocker(c *contender) locker {
 	return &blockingLocker{
 		contender: c,
 		prepareLock: func() lockFunc {
-			lease = s.pool.takeLease(c.lock)
+			lease = s.pool.takeLease(c.lock.name)
 			return lock
 		},
-		finishLock: func() { s.pool.returnLease(lease, c.lock) },
+		finishLock: func() { s.pool.returnLease(lease, c.lock.name) },
 	}
 }
 
@@ -159,7 +170,7 @@ func (s *stockClient) openSession(lease *stockLease) (*concurrency.Session, erro
 	if lease.session != nil && isSessionOpen(lease.session) {
 		return lease.session, nil
 	}
-	session, err := concurrency.NewSession(s.client, concurrency.WithTTL(int(s.workload.TTL.Seconds())))
+	session, err := concurrency.NewSession(s.client, concurrency.WithTTL(int(s.config.TTL.Seconds())))
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +188,7 @@ func (s *stockClient) acquireLock(ctx context.Context, c *contender, lease *stoc
 		return grant{}, nil, err
 	}
 	attemptLock := s.lockMutex
-	if s.workload.Client == ServiceClient {
+	if s.config.Client == ServiceClient {
 		attemptLock = s.callLockService
 	}
 	for {

@@ -1,10 +1,10 @@
-// Package locks is the workload of queued locks: contenders that wait for a lock, hold it, release it and queue again.
+// Package locks holds the workloads whose clients wait for each other: queued locks and semaphores, a work queue and a
+// barrier. Each runs in one process, so that its checks see every client.
 package locks
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"quorate/internal/bench/codec"
@@ -26,80 +26,67 @@ const (
 	ServiceClient ClientKind = "service"
 )
 
-// ClientKinds lists the lock clients.
-var ClientKinds = []ClientKind{LeanClient, PackageClient, MutexClient, ServiceClient}
-
-const (
-	maxDefaultClientCount = 1000
-	maxDefaultHostCount   = 20
-	maxContenderCount     = 10_000_000
-	maxSkew               = 10
+var (
+	// ClientKinds lists the lock clients.
+	ClientKinds = []ClientKind{LeanClient, PackageClient, MutexClient, ServiceClient}
+	// CoordinationClientKinds lists those that have more than an exclusive lock.
+	CoordinationClientKinds = []ClientKind{LeanClient, PackageClient}
 )
 
-// Config describes a run.
+const maxSkew = 10
+
+// Config describes a run of queued locks: contenders that wait for a lock, hold it, release it and queue again.
 type Config struct {
-	Client ClientKind
-	// Each lock adds a holder and WaiterCount waiters to the contenders.
+	ClientConfig
+	// Each lock adds its holders to the contenders, and each queue WaiterCount waiters.
 	LockCount, WaiterCount int
-	// A client is a connection with its leases and streams. Zero selects the default of either count.
-	ClientCount, HostCount int
-	HoldTime, TTL          time.Duration
+	// Capacity is the number of holders of a lock. Above 1, the lock is a semaphore.
+	Capacity int
+	// TakesAny makes all contenders wait in one queue, for any of the locks.
+	TakesAny bool
+	HoldTime time.Duration
 	// Skew, if positive, is the Zipf exponent by which each acquisition draws its lock.
 	Skew float64
 	// Rejoins makes a contender queue again after its release.
 	Rejoins bool
-	// JoinTimeout limits the wait for the first queues. The measurement then starts with those that have joined.
-	JoinTimeout time.Duration
 }
 
 // NewConfig returns one lock with 100 waiters.
 func NewConfig() Config {
-	return Config{
-		Client: LeanClient, LockCount: 1, WaiterCount: 100,
-		TTL: 10 * time.Second, Rejoins: true, JoinTimeout: 70 * time.Second,
+	return Config{ClientConfig: newClientConfig(), LockCount: 1, WaiterCount: 100, Capacity: 1, Rejoins: true}
+}
+
+func (c *Config) countWaiters() int {
+	if c.TakesAny {
+		return c.WaiterCount
 	}
+	return c.LockCount * c.WaiterCount
 }
 
-func (c *Config) getContenderCount() int {
-	return c.LockCount * (c.WaiterCount + 1)
-}
-
-func (c *Config) getClientCount() int {
-	return cmp.Or(c.ClientCount, min(c.getContenderCount(), maxDefaultClientCount))
+func (c *Config) countContenders() int {
+	return c.LockCount*c.Capacity + c.countWaiters()
 }
 
 // GetHostCount implements driver.Workload.
-func (c *Config) GetHostCount() int {
-	return cmp.Or(c.HostCount, min(c.getClientCount(), maxDefaultHostCount))
-}
+func (c *Config) GetHostCount() int { return c.countHosts(c.countContenders()) }
 
 // Validate checks the settings against each other and against options.
 func (c *Config) Validate(options *driver.Options) error {
-	isLeanStack := options.Client == driver.LeanClient || options.Client == driver.BatchClient
 	switch {
-	case !slices.Contains(ClientKinds, c.Client):
-		return fmt.Errorf("--lock-client is %q, expected one of %v", c.Client, ClientKinds)
-	case c.Client == LeanClient && !isLeanStack, c.Client != LeanClient && options.Client != driver.StockClient:
-		return fmt.Errorf("--lock-client %s does not support --client %s", c.Client, options.Client)
-	case options.ProcessCount != 1:
-		return fmt.Errorf("the process count is %d, expected 1: the checks must see every holder", options.ProcessCount)
-	case c.LockCount < 1 || c.LockCount > codec.MaxKeyCount || c.WaiterCount < 0:
-		return fmt.Errorf("--locks %d must be positive and --waiters %d must not be negative",
-			c.LockCount, c.WaiterCount)
-	case c.WaiterCount >= maxContenderCount/c.LockCount:
-		return fmt.Errorf("--locks %d and --waiters %d exceed %d contenders",
-			c.LockCount, c.WaiterCount, maxContenderCount)
-	case c.ClientCount < 0 || c.ClientCount > c.getContenderCount():
-		return fmt.Errorf("--clients is %d, expected 1 to the %d contenders", c.ClientCount, c.getContenderCount())
-	case c.HostCount < 0 || c.HostCount > c.getClientCount():
-		return fmt.Errorf("--hosts is %d, expected 1 to the %d clients", c.HostCount, c.getClientCount())
-	case c.HoldTime < 0 || c.JoinTimeout <= 0:
-		return fmt.Errorf("--hold %v must not be negative and --join-timeout %v must be positive",
-			c.HoldTime, c.JoinTimeout)
-	case c.TTL < time.Second || c.TTL%time.Second != 0:
-		return fmt.Errorf("--ttl is %v, expected a positive number of whole seconds", c.TTL)
+	case c.LockCount < 1 || c.LockCount > codec.MaxKeyCount || c.WaiterCount < 0 || c.Capacity < 1:
+		return fmt.Errorf("--locks %d and --capacity %d must be positive and --waiters %d must not be negative",
+			c.LockCount, c.Capacity, c.WaiterCount)
+	case max(c.WaiterCount, c.Capacity) > maxContenderCount || c.countContenders() > maxContenderCount:
+		return fmt.Errorf("--locks %d, --capacity %d and --waiters %d exceed %d contenders",
+			c.LockCount, c.Capacity, c.WaiterCount, maxContenderCount)
+	case c.TakesAny && (c.LockCount < 2 || c.Capacity > 1 || c.Skew != 0):
+		return errors.New("--any needs at least 2 --locks, and excludes --capacity and --skew")
+	case c.HoldTime < 0:
+		return fmt.Errorf("--hold %v must not be negative", c.HoldTime)
 	case !(c.Skew >= 0 && c.Skew <= maxSkew) || c.Skew == 1:
 		return fmt.Errorf("--skew is %g, expected a value in [0, %d] other than 1", c.Skew, maxSkew)
+	case c.TakesAny || c.Capacity > 1:
+		return c.validateClients(options, CoordinationClientKinds, c.countContenders())
 	}
-	return nil
+	return c.validateClients(options, ClientKinds, c.countContenders())
 }

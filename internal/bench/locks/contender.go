@@ -1,9 +1,14 @@
 package locks
 
 import (
+	"maps"
+	"path"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
 	"quorate/internal/platform/clock"
@@ -27,16 +32,25 @@ type grant struct {
 	isLeaseValid func() bool
 }
 
+// waitQueue has the waiters of one lock, or with Config.TakesAny those of all.
+type waitQueue struct {
+	name string
+	// capacity is the number of its contenders that can be granted at once.
+	capacity    int
+	waiterCount atomic.Int64
+}
+
 // lockState is what the checks know about one lock.
 type lockState struct {
-	name string
+	name  string
+	queue *waitQueue
 
 	mutex sync.Mutex
-	// holder is set from the arrival of a grant until just before its release is sent, so within the true tenure.
-	holder      *contender
-	lastGrant   grant
-	waiterCount int
-	releaseTime time.Duration
+	// A holder counts from the arrival of its grant until just before its release is sent, so within the true tenure.
+	holders   map[*contender]grant
+	lastGrant grant
+	// releaseTimes has the releases that no grant has followed yet, oldest first.
+	releaseTimes []time.Duration
 }
 
 type contenderState int
@@ -53,8 +67,9 @@ type contender struct {
 	workload *workload
 	shard    *driver.Shard
 	locker   locker
-	lock     *lockState
-	state    contenderState
+	// With Config.TakesAny, only the queue of lock matters until the grant.
+	lock  *lockState
+	state contenderState
 	// startTime is when the current acquisition or release began.
 	startTime time.Duration
 	// minRevision is the highest revision that was observed before the acquisition began.
@@ -69,14 +84,15 @@ func (c *contender) startAcquire() {
 	c.state = waiting
 	c.startTime = c.shard.Now
 	c.minRevision = w.run.ObservedRevision.Load()
-	c.lock.mutex.Lock()
-	c.lock.waiterCount++
-	c.lock.mutex.Unlock()
+	c.lock.queue.waiterCount.Add(1)
 	c.locker.startAcquire()
 }
 
 func (c *contender) handleGrant(granted grant) {
 	shard := c.shard
+	if c.workload.TakesAny {
+		c.selectGrantedLock(granted.key)
+	}
 	c.recordGrant(granted)
 	c.state = holding
 	shard.AddCount(report.Requests, 1)
@@ -92,13 +108,24 @@ func (c *contender) handleGrant(granted grant) {
 	}
 }
 
-// recordGrant checks granted against the lock's earlier grants, and makes c the holder.
+func (c *contender) selectGrantedLock(key string) {
+	w := c.workload
+	index, isValid := codec.ParseKey([]byte(path.Dir(key)), w.prefix)
+	if !isValid || index >= len(w.locks) {
+		c.shard.ReportViolation(report.WrongValue, "%q was granted, which is no lock of the set", key)
+		return
+	}
+	c.lock = &w.locks[index]
+}
+
+// recordGrant checks granted against the lock's earlier grants, and makes c a holder.
 func (c *contender) recordGrant(granted grant) {
 	shard := c.shard
+	w := c.workload
 	lock := c.lock
 	lock.mutex.Lock()
 	defer lock.mutex.Unlock()
-	lock.waiterCount--
+	lock.queue.waiterCount.Add(-1)
 	if granted.token <= c.minRevision {
 		shard.ReportViolation(report.ArrivalOrder, "%q has token %d, but it was requested after revision %d",
 			granted.key, granted.token, c.minRevision)
@@ -109,18 +136,27 @@ func (c *contender) recordGrant(granted grant) {
 		return
 	}
 	previous := lock.lastGrant
-	if lock.holder != nil && previous.isLeaseValid() {
-		shard.ReportViolation(report.LockExclusion, "%q was granted while %q held the lock", granted.key, previous.key)
+	if len(lock.holders) >= w.Capacity {
+		maps.DeleteFunc(lock.holders, func(_ *contender, held grant) bool { return !held.isLeaseValid() })
 	}
-	if granted.token <= previous.token {
+	if len(lock.holders) >= w.Capacity {
+		shard.ReportViolation(report.LockExclusion, "%q was granted after %q, while %d others held the lock",
+			granted.key, previous.key, len(lock.holders))
+	}
+	// The grants of a semaphore's slots reach their clients in any order.
+	if w.Capacity == 1 && granted.token <= previous.token {
 		shard.ReportViolation(report.TokenOrder, "%q was granted with token %d after %q with token %d",
 			granted.key, granted.token, previous.key, previous.token)
 	}
-	if lock.holder == nil && lock.releaseTime > c.startTime {
-		shard.RecordLatency(report.Handover, lock.releaseTime, 1)
+	if len(lock.releaseTimes) > 0 {
+		// A lock of a set that stays free because no contender waits is still a delayed handover.
+		if releaseTime := lock.releaseTimes[0]; releaseTime > c.startTime || w.TakesAny {
+			shard.RecordLatency(report.Handover, releaseTime, 1)
+		}
+		lock.releaseTimes = slices.Delete(lock.releaseTimes, 0, 1)
 	}
 	shard.RecordLatency(report.Lock, c.startTime, 1)
-	lock.holder = c
+	lock.holders[c] = granted
 	lock.lastGrant = granted
 }
 
@@ -135,9 +171,9 @@ func (c *contender) startRelease() {
 	c.state = releasing
 	c.startTime = c.shard.Now
 	c.lock.mutex.Lock()
-	if c.lock.holder == c {
-		c.lock.holder = nil
-		c.lock.releaseTime = clock.ReadMonotonic()
+	if _, isHolder := c.lock.holders[c]; isHolder {
+		delete(c.lock.holders, c)
+		c.lock.releaseTimes = append(c.lock.releaseTimes, clock.ReadMonotonic())
 	}
 	c.lock.mutex.Unlock()
 	c.shard.AddOutstanding(1)
@@ -159,9 +195,7 @@ func (c *contender) handleExit() {
 		}
 		return
 	}
-	c.lock.mutex.Lock()
-	c.lock.waiterCount--
-	c.lock.mutex.Unlock()
+	c.lock.queue.waiterCount.Add(-1)
 	shard.ScheduleRetry(driver.TimerFunc(func(time.Duration) {
 		if w.waitCtx.Err() == nil {
 			c.startAcquire()

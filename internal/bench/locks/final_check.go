@@ -1,24 +1,27 @@
 package locks
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"path"
+	"slices"
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
-	"quorate/internal/platform/clock"
 )
 
-// checkHolders waits until each lock with a waiter has a holder. No holder releases any more, so
-// a lock that stays free has lost a grant, and each holder's key must be the oldest of its lock.
+// checkHolders waits until each lock with a waiter has all its holders. No holder releases any more, so
+// a lock that stays free has lost a grant, and the holders' keys must be the oldest of their queue.
 func (w *workload) checkHolders(ctx context.Context) error {
 	var freeName string
-	freeCount := w.run.WaitUntilZero(ctx, w.run.Options.DrainTimeout, func(shard *driver.Shard) (count int) {
-		for index := shard.Index; index < len(w.locks); index += len(w.run.Shards) {
+	freeCount := w.waitUntilZero(ctx, w.run.Options.DrainTimeout, func() (count int) {
+		for index := range w.locks {
 			lock := &w.locks[index]
 			lock.mutex.Lock()
-			if lock.holder == nil && lock.waiterCount > 0 {
+			if len(lock.holders) < w.Capacity && lock.queue.waiterCount.Load() > 0 {
 				freeName = lock.name
 				count++
 			}
@@ -27,50 +30,57 @@ func (w *workload) checkHolders(ctx context.Context) error {
 		return count
 	})
 	if freeCount > 0 {
-		w.run.Findings.ReportViolation(report.OrphanedLock, "%d locks, such as %q, had waiters but no holder for %v",
+		w.run.Findings.ReportViolation(report.OrphanedLock,
+			"%d locks, such as %q, had waiters but no holder for a free slot for %v",
 			freeCount, freeName, w.run.Options.DrainTimeout)
 	}
 
-	held := map[string]grant{}
+	held := make([][]grant, len(w.locks))
 	for index := range w.locks {
 		lock := &w.locks[index]
 		lock.mutex.Lock()
-		if lock.holder != nil {
-			held[lock.name] = lock.lastGrant
-		}
+		held[index] = slices.Collect(maps.Values(lock.holders))
 		lock.mutex.Unlock()
 	}
-	oldest, err := w.readOldestContenders(ctx)
+	positions, err := w.readPositions(ctx)
 	if err != nil {
 		return err
 	}
-	for name, granted := range held {
-		if first := oldest[name]; string(first.Key) != granted.key && granted.isLeaseValid() {
-			w.run.Findings.ReportViolation(report.ArrivalOrder, "%q holds its lock, but the oldest contender is %q",
-				granted.key, first.Key)
+	for index, grants := range held {
+		queue := w.locks[index].queue
+		for _, granted := range grants {
+			checkPosition := func(key string, capacity int) {
+				if position := positions[key]; (position == 0 || position > capacity) && granted.isLeaseValid() {
+					w.run.Findings.ReportViolation(report.ArrivalOrder,
+						"%q is granted, but is not among the %d oldest contenders of its name", key, capacity)
+				}
+			}
+			checkPosition(granted.key, w.Capacity)
+			if w.TakesAny {
+				checkPosition(path.Join(queue.name, path.Base(granted.key)), queue.capacity)
+			}
 		}
 	}
 	return nil
 }
 
-// readOldestContenders returns, by the name of each lock, its key with the lowest create revision.
-func (w *workload) readOldestContenders(ctx context.Context) (map[string]codec.KeyValue, error) {
+// readPositions returns the position of each key among the contenders of its name. That of the oldest is 1.
+func (w *workload) readPositions(ctx context.Context) (map[string]int, error) {
 	response, err := w.run.Control.ReadRange(ctx, codec.NewPrefixRange(w.prefix))
 	if err != nil {
 		return nil, err
 	}
-	nameLength := len(w.prefix) + codec.IndexDigits
-	oldest := map[string]codec.KeyValue{}
+	slices.SortFunc(response.KeyValues, func(left, right codec.KeyValue) int {
+		return cmp.Compare(left.CreateRevision, right.CreateRevision)
+	})
+	positions := map[string]int{}
+	lengths := map[string]int{}
 	for _, keyValue := range response.KeyValues {
-		if len(keyValue.Key) <= nameLength {
-			continue
-		}
-		name := string(keyValue.Key[:nameLength])
-		if first, exists := oldest[name]; !exists || keyValue.CreateRevision < first.CreateRevision {
-			oldest[name] = keyValue
-		}
+		key := string(keyValue.Key)
+		lengths[path.Dir(key)]++
+		positions[key] = lengths[path.Dir(key)]
 	}
-	return oldest, nil
+	return positions, nil
 }
 
 // leaveQueues cancels the waiters and then releases the holders. Their leases are still renewed, so a key that
@@ -85,12 +95,12 @@ func (w *workload) leaveQueues(ctx context.Context) error {
 
 // removeContenders calls leave for each contender in state, and checks that only the keys of holders remain.
 func (w *workload) removeContenders(ctx context.Context, state contenderState, leave func(*contender)) error {
-	w.visitContenders(func(c *contender) {
+	visitByShard(w.population, w.contenders, func(c *contender) {
 		if c.state == state {
 			leave(c)
 		}
 	})
-	holderCounts := make([]int64, len(w.run.Shards))
+	holderCounts := make([]int, len(w.run.Shards))
 	busyCount := w.run.WaitUntilZero(ctx, w.run.Options.DrainTimeout, func(shard *driver.Shard) (count int) {
 		holderCounts[shard.Index] = 0
 		for _, c := range w.contenders[shard.Index] {
@@ -106,43 +116,9 @@ func (w *workload) removeContenders(ctx context.Context, state contenderState, l
 	if busyCount > 0 {
 		return fmt.Errorf("%d contenders did not leave their queues within the drain timeout", busyCount)
 	}
-	var holderCount int64
+	holderCount := 0
 	for _, count := range holderCounts {
 		holderCount += count
 	}
-	return w.checkKeyCount(ctx, holderCount)
-}
-
-// checkKeyCount waits while the count falls, because the Lock service deletes a key after its canceled call has ended.
-func (w *workload) checkKeyCount(ctx context.Context, holderCount int64) error {
-	previousCount := int64(0)
-	progressTime := clock.ReadMonotonic()
-	for {
-		response, err := w.countKeys(ctx)
-		if err != nil || response.Count <= holderCount {
-			return err
-		}
-		if response.Count != previousCount {
-			previousCount = response.Count
-			progressTime = clock.ReadMonotonic()
-		} else if clock.ReadMonotonic()-progressTime > w.run.Options.DrainTimeout {
-			w.run.Findings.ReportViolation(report.OrphanedLock, "%d keys under %q remain after their contenders left",
-				response.Count-holderCount, w.prefix)
-			return nil
-		}
-		clock.SleepUnlessDone(ctx, countInterval)
-	}
-}
-
-func (w *workload) countKeys(ctx context.Context) (*codec.Response, error) {
-	message, err := w.run.Control.CallMethod(ctx, driver.Range, codec.AppendCount(nil, codec.NewPrefixRange(w.prefix)))
-	if err != nil {
-		return nil, fmt.Errorf("count the keys under %q: %w", w.prefix, err)
-	}
-	response := &codec.Response{}
-	if err := response.DecodeRange(message); err != nil {
-		return nil, err
-	}
-	w.run.ObservedRevision.StoreIfGreater(response.Revision)
-	return response, nil
+	return w.checkKeyCount(ctx, codec.NewPrefixRange(w.prefix), w.countHolderKeys(holderCount))
 }

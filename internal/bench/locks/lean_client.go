@@ -18,15 +18,16 @@ const renewalsPerTTL = 5
 // leanClient has what a client.Client has: shared leases, one watch stream, and a second connection for renewals.
 // Except for connect and close, its methods run as callbacks of its shard.
 type leanClient struct {
-	workload          *workload
-	shard             *driver.Shard
-	link, renewalLink *driver.Link
+	population *population
+	shard      *driver.Shard
+	link       *driver.Link
 	// owner is the value of each contender's key.
 	owner []byte
 	pool  leasePool[leaseSlot]
 	// leaseIDs holds every lease that was granted.
 	leaseIDs []int64
 	watches  watchStream
+	renewals renewalStream
 	isClosed bool
 }
 
@@ -37,23 +38,25 @@ type leaseSlot struct {
 
 type leanLease struct {
 	client *leanClient
-	// id is 0 until the grant is answered. pendingLockers wait for that.
-	id             int64
-	pendingLockers []*leanLocker
-	epoch          uint64
-	hasEnded       bool
+	// id is 0 until the grant is answered. pendingCommands wait for that.
+	id              int64
+	pendingCommands []driver.Timer
+	epoch           uint64
+	hasEnded        bool
 	// deadline is the monotonic time before which the lease cannot expire.
 	deadline atomic.Int64
 	// verifiedRevision is that of the first contender or of the last listing.
 	verifiedRevision int64
 }
 
-func newLeanClient(w *workload, shard *driver.Shard, hostIndex, clientIndex int) *leanClient {
-	l := &leanClient{workload: w, shard: shard, owner: fmt.Appendf(nil, "bench-host-%d:%d", hostIndex, clientIndex)}
-	l.watches = watchStream{client: l, lockers: map[int64]*leanLocker{}}
+func newLeanClient(p *population, hostIndex, clientIndex int) *leanClient {
+	shard := p.getShard(clientIndex)
+	l := &leanClient{population: p, shard: shard, owner: fmt.Appendf(nil, "bench-host-%d:%d", hostIndex, clientIndex)}
+	l.watches = watchStream{shard: shard, watches: map[int64]*keyWatch{}}
+	l.renewals = renewalStream{shard: shard, pending: map[int64]pendingRenewal{}}
 	shard.RunFunction(func() {
 		l.link = shard.NewWorkerLink(hostIndex, clientIndex)
-		l.renewalLink = shard.NewWorkerLink(hostIndex, clientIndex)
+		l.renewals.stream = shard.NewWorkerLink(hostIndex, clientIndex).OpenStream(driver.LeaseKeepAlive, &l.renewals)
 		l.watches.stream = l.link.OpenStream(driver.LowLatencyWatch, &l.watches)
 	})
 	return l
@@ -62,7 +65,7 @@ func newLeanClient(w *workload, shard *driver.Shard, hostIndex, clientIndex int)
 // connect also fails if the server lacks the Coordination service.
 func (l *leanClient) connect(ctx context.Context) error {
 	outcome := make(chan error, 1)
-	call := &driver.Call{Request: codec.AppendListContenders(nil, []byte(l.workload.locks[0].name), 0)}
+	call := &driver.Call{Request: codec.AppendListContenders(nil, []byte(l.population.prefix+"probe"), 0)}
 	l.shard.RunFunction(func() {
 		l.link.Send(call, driver.ListContenders, driver.CompleterFunc(func(_ []byte, err error) { outcome <- err }))
 	})
@@ -74,14 +77,11 @@ func (l *leanClient) connect(ctx context.Context) error {
 	}
 }
 
-func (l *leanClient) newLocker(c *contender) locker {
-	return &leanLocker{contender: c, client: l}
-}
-
 func (l *leanClient) close() (leaseIDs []int64) {
 	l.shard.RunFunction(func() {
 		l.isClosed = true
 		l.watches.stream.Close()
+		l.renewals.stream.Close()
 		leaseIDs = l.leaseIDs
 	})
 	return leaseIDs
@@ -90,7 +90,7 @@ func (l *leanClient) close() (leaseIDs []int64) {
 func (l *leanClient) grantLease() *leanLease {
 	shard := l.shard
 	lease := &leanLease{client: l, epoch: 1}
-	request := codec.AppendLeaseGrant(nil, int64(l.workload.TTL/time.Second))
+	request := codec.AppendLeaseGrant(nil, int64(l.population.config.TTL/time.Second))
 	isClosed := func() bool { return l.isClosed }
 	l.link.SendUntilSuccess(driver.LeaseGrant, request, isClosed, func(message []byte, sendTime time.Duration) {
 		if !shard.CheckDecoding(shard.Response.DecodeLease(message)) {
@@ -100,10 +100,10 @@ func (l *leanClient) grantLease() *leanLease {
 		l.leaseIDs = append(l.leaseIDs, lease.id)
 		// Leases that are granted in one burst would otherwise be renewed in bursts, and leave the servers idle between.
 		lease.extendDeadline(sendTime, 0.5+shard.Random.Float64())
-		for _, locker := range lease.pendingLockers {
-			locker.sendAcquire()
+		for _, command := range lease.pendingCommands {
+			command.HandleTimer(shard.Now)
 		}
-		lease.pendingLockers = nil
+		lease.pendingCommands = nil
 	})
 	return lease
 }
@@ -114,16 +114,13 @@ func (l *leanLease) isValid() bool {
 
 // HandleTimer sends a renewal.
 func (l *leanLease) HandleTimer(time.Duration) {
-	isCanceled := func() bool { return l.hasEnded || l.client.isClosed }
-	l.client.renewalLink.SendUntilSuccess(driver.Renew, codec.AppendLeaseID(nil, l.id), isCanceled, l.handleRenewal)
+	if renewals := &l.client.renewals; !l.hasEnded {
+		renewals.sendRenewal(renewals.stream, l)
+	}
 }
 
-func (l *leanLease) handleRenewal(message []byte, sendTime time.Duration) {
+func (l *leanLease) handleRenewal(response *codec.Response, sendTime time.Duration) {
 	shard := l.client.shard
-	response := &shard.Response
-	if !shard.CheckDecoding(response.DecodeLease(message)) {
-		return
-	}
 	if response.TTLSeconds <= 0 {
 		l.handleEnd()
 		return
@@ -141,7 +138,7 @@ func (l *leanLease) handleRenewal(message []byte, sendTime time.Duration) {
 // extendDeadline follows a grant or a renewal that was sent at sendTime.
 // The next renewal is due intervalCount renewal intervals later.
 func (l *leanLease) extendDeadline(sendTime time.Duration, intervalCount float64) {
-	ttl := l.client.workload.TTL
+	ttl := l.client.population.config.TTL
 	l.deadline.Store(int64(sendTime + ttl))
 	l.client.shard.ScheduleTimer(sendTime+time.Duration(intervalCount*float64(ttl/renewalsPerTTL)), l)
 }
@@ -156,4 +153,45 @@ func (l *leanLease) handleEnd() {
 	}
 	l.hasEnded = true
 	l.client.shard.AddCount(report.LeasesLost, 1)
+}
+
+// renewalStream is a leanClient's LeaseKeepAlive stream.
+type renewalStream struct {
+	shard  *driver.Shard
+	stream *driver.Stream
+	// pending holds the unanswered renewals by lease ID. A lease has at most one.
+	pending map[int64]pendingRenewal
+}
+
+type pendingRenewal struct {
+	lease    *leanLease
+	sendTime time.Duration
+}
+
+func (r *renewalStream) sendRenewal(stream *driver.Stream, lease *leanLease) {
+	r.pending[lease.id] = pendingRenewal{lease, r.shard.Now}
+	r.shard.Buffer = codec.AppendLeaseID(r.shard.Buffer[:0], lease.id)
+	stream.Send(r.shard.Buffer)
+}
+
+// HandleOpen implements driver.StreamOwner.
+func (r *renewalStream) HandleOpen(stream *driver.Stream) {
+	for _, renewal := range r.pending {
+		r.sendRenewal(stream, renewal.lease)
+	}
+}
+
+// HandleMessage implements driver.StreamOwner.
+func (r *renewalStream) HandleMessage(message []byte) {
+	response := &r.shard.Response
+	if !r.shard.CheckDecoding(response.DecodeLease(message)) {
+		return
+	}
+	renewal, isPending := r.pending[response.LeaseID]
+	if !isPending {
+		r.shard.ReportViolation(report.MalformedResponse, "no renewal of lease %x was sent", response.LeaseID)
+		return
+	}
+	delete(r.pending, response.LeaseID)
+	renewal.lease.handleRenewal(response, renewal.sendTime)
 }

@@ -5,7 +5,7 @@ package locks
 type leasePool[Lease any] struct {
 	leases []*Lease
 	// usage has an entry for each lock with a contender of this client.
-	usage map[*lockState]leaseUsage[Lease]
+	usage map[string]leaseUsage[Lease]
 }
 
 // leaseUsage says that a lock's contenders have the first takenCount leases of the pool, except for those returned.
@@ -14,12 +14,12 @@ type leaseUsage[Lease any] struct {
 	returned   []*Lease
 }
 
-// takeLease returns a lease without a contender of lock, which is a new zero value if all have one.
-func (p *leasePool[Lease]) takeLease(lock *lockState) (lease *Lease) {
+// takeLease returns a lease without a contender for name, which is a new zero value if all have one.
+func (p *leasePool[Lease]) takeLease(name string) (lease *Lease) {
 	if p.usage == nil {
-		p.usage = map[*lockState]leaseUsage[Lease]{}
+		p.usage = map[string]leaseUsage[Lease]{}
 	}
-	usage := p.usage[lock]
+	usage := p.usage[name]
 	if lastIndex := len(usage.returned) - 1; lastIndex >= 0 {
 		lease = usage.returned[lastIndex]
 		usage.returned = usage.returned[:lastIndex]
@@ -30,16 +30,16 @@ func (p *leasePool[Lease]) takeLease(lock *lockState) (lease *Lease) {
 		lease = p.leases[usage.takenCount]
 		usage.takenCount++
 	}
-	p.usage[lock] = usage
+	p.usage[name] = usage
 	return lease
 }
 
-func (p *leasePool[Lease]) returnLease(lease *Lease, lock *lockState) {
-	usage := p.usage[lock]
+func (p *leasePool[Lease]) returnLease(lease *Lease, name string) {
+	usage := p.usage[name]
 	if len(usage.returned)+1 == usage.takenCount {
-		delete(p.usage, lock)
+		delete(p.usage, name)
 		return
 	}
 	usage.returned = append(usage.returned, lease)
-	p.usage[lock] = usage
+	p.usage[name] = usage
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
@@ -23,88 +24,99 @@ type server struct {
 	tlsConfig *tls.Config
 }
 
-func (w *workload) newServers(addresses []string) (servers []server) {
+func (p *population) newServers(addresses []string) (servers []server) {
 	for _, address := range addresses {
-		servers = append(servers, server{address, w.run.Options.TLSConfig})
+		servers = append(servers, server{address, p.run.Options.TLSConfig})
 	}
 	return servers
 }
 
-func (w *workload) listReplicas() []server {
-	if addresses := w.run.Options.ControlEndpoints; len(addresses) > 0 {
-		return w.newServers(addresses)
+func (p *population) listReplicas() []server {
+	if addresses := p.run.Options.ControlEndpoints; len(addresses) > 0 {
+		return p.newServers(addresses)
 	}
-	return w.newServers(w.run.Options.Endpoints)
+	return p.newServers(p.run.Options.Endpoints)
 }
 
 // listClientServers returns the tier that the clients connect to.
-func (w *workload) listClientServers() (servers []server) {
-	if !w.run.Options.HasHostProxies() {
-		return w.newServers(w.run.Options.Endpoints)
+func (p *population) listClientServers() (servers []server) {
+	if !p.run.Options.HasHostProxies() {
+		return p.newServers(p.run.Options.Endpoints)
 	}
-	for _, host := range w.run.Options.Hosts {
+	for _, host := range p.run.Options.Hosts {
 		servers = append(servers, server{host.Endpoint, host.TLSConfig})
 	}
 	return servers
 }
 
-// sumMetric adds up the metric name of servers.
+// sumMetric adds up the metric name of servers, over all labels.
 func sumMetric(ctx context.Context, servers []server, name string) (sum int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, driver.SetupTimeout)
 	defer cancel()
 	for _, s := range servers {
 		metrics, err := driver.ScrapeMetrics(ctx, s.address, s.tlsConfig)
-		value, exists := metrics[name]
+		exists := false
+		for series, value := range metrics {
+			if seriesName, _, _ := strings.Cut(series, "{"); seriesName == name {
+				exists = true
+				sum += int64(value)
+			}
+		}
 		if !exists {
 			return 0, fmt.Errorf("read the metric %s of %s: %w", name, s.address, cmp.Or(err, errMetricAbsent))
 		}
-		sum += int64(value)
 	}
 	return sum, nil
 }
 
-// observeServers is a driver.Observer that counts the log entries, the watch events and the leases.
-func (w *workload) observeServers(ctx context.Context, _ *report.Result) error {
+// observeServers is a driver.Observer that counts the log entries, the watch events, the requests and the leases.
+func (p *population) observeServers(ctx context.Context, _ *report.Result) error {
 	scrapeCtx := context.WithoutCancel(ctx)
-	replica := w.listReplicas()[:1]
-	readCounts := func() (entryCount, eventCount int64, err error) {
-		entryCount, entryErr := sumMetric(scrapeCtx, replica, "quorate_raft_commit_index")
-		eventCount, eventErr := sumMetric(scrapeCtx, w.listClientServers(), "quorate_watch_events_total")
-		return entryCount, eventCount, errors.Join(entryErr, eventErr)
+	replicas := p.listReplicas()
+	readCounts := func() (counts report.LockCosts, err error) {
+		var errs [4]error
+		counts.EntryCount, errs[0] = sumMetric(scrapeCtx, replicas[:1], "quorate_raft_commit_index")
+		counts.RequestCount, errs[1] = sumMetric(scrapeCtx, replicas, "quorate_request_duration_seconds_count")
+		counts.EventCount, errs[2] = sumMetric(scrapeCtx, p.listClientServers(), "quorate_watch_events_total")
+		var renewalCount int64
+		renewalCount, errs[3] = sumMetric(scrapeCtx, replicas, "quorate_lease_renewals_total")
+		counts.RequestCount += renewalCount
+		return counts, errors.Join(errs[:]...)
 	}
-	firstEntryCount, firstEventCount, firstErr := readCounts()
+	first, firstErr := readCounts()
 	<-ctx.Done()
-	lastEntryCount, lastEventCount, lastErr := readCounts()
-	leaseCount, leaseErr := sumMetric(scrapeCtx, replica, "quorate_leases")
+	last, lastErr := readCounts()
+	leaseCount, leaseErr := sumMetric(scrapeCtx, replicas[:1], "quorate_leases")
 	if err := errors.Join(firstErr, lastErr, leaseErr); err != nil {
 		return err
 	}
-	w.costs.EntryCount = lastEntryCount - firstEntryCount
-	w.costs.EventCount = lastEventCount - firstEventCount
-	w.costs.LeaseCount = leaseCount
+	p.costs.EntryCount = last.EntryCount - first.EntryCount
+	p.costs.RequestCount = last.RequestCount - first.RequestCount
+	p.costs.EventCount = last.EventCount - first.EventCount
+	p.costs.LeaseCount = leaseCount
 	return nil
 }
 
-// countUnwatchedWaiters returns how many waiters still lack a watch, or 0 if the servers do not tell.
+// countMissingWatches returns how many of expectedCount watches do not exist yet, or 0 if the servers do not tell.
 // A call of the Lock service needs none.
-func (w *workload) countUnwatchedWaiters(ctx context.Context) int {
-	if w.Client == ServiceClient {
+func (p *population) countMissingWatches(ctx context.Context, expectedCount int) int {
+	if p.config.Client == ServiceClient {
 		return 0
 	}
-	watchCount, err := sumMetric(ctx, w.listClientServers(), "quorate_watchers")
+	watchCount, err := sumMetric(ctx, p.listClientServers(), "quorate_watchers")
 	if err != nil {
-		w.run.Logf("the join does not wait for the watches: %v", err)
+		p.run.Logf("the join does not wait for the watches: %v", err)
 		return 0
 	}
-	return max(w.LockCount*w.WaiterCount-int(watchCount), 0)
+	return max(expectedCount-int(watchCount), 0)
 }
 
 // readReplicaMemory returns the live bytes of each replica, or nil if one does not serve its profiles.
-func (w *workload) readReplicaMemory(ctx context.Context) (liveBytes []int64) {
-	for _, replica := range w.listReplicas() {
+func (p *population) readReplicaMemory(ctx context.Context) (liveBytes []int64) {
+	for _, replica := range p.listReplicas() {
 		bytes, err := replica.readLiveBytes(ctx)
 		if err != nil {
-			w.run.Logf("memory is not measured, which needs --pprof on each replica: %v", err)
+			p.run.Logf("memory is not measured, which needs --pprof on each replica: %v", err)
 			return nil
 		}
 		liveBytes = append(liveBytes, bytes)

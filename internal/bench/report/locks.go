@@ -5,7 +5,8 @@ import (
 	"strings"
 )
 
-// LockCosts is what the queued-locks workload measures besides its counters and latencies. Zero means not measured.
+// LockCosts is what a workload of package locks measures besides its counters and latencies. Zero means not measured.
+// A completed job, and a participant that has passed a barrier, each count as a grant.
 type LockCosts struct {
 	ClientCount    int `json:"clients"`
 	ContenderCount int `json:"contenders"`
@@ -19,6 +20,8 @@ type LockCosts struct {
 	// EntryCount log entries were committed, and EventCount watch events sent to clients, during the measurement.
 	EntryCount int64 `json:"log_entries"`
 	EventCount int64 `json:"watch_events"`
+	// RequestCount calls, including renewals, succeeded on the replicas during the measurement.
+	RequestCount int64 `json:"replica_requests"`
 }
 
 // divideByGrants returns total per grant, or 0 without one.
@@ -42,8 +45,13 @@ var lockColumns = []tableColumn{
 	{"grants/s", func(r *Result) float64 { return float64(r.GetCount(Acquisitions)) / r.DurationSeconds }},
 	{"handover p50 ms", func(r *Result) float64 { return r.GetLatency(Handover).P50 }},
 	{"handover p99 ms", func(r *Result) float64 { return r.GetLatency(Handover).P99 }},
+	{"claim p50 ms", func(r *Result) float64 { return r.GetLatency(Claim).P50 }},
+	{"claim p99 ms", func(r *Result) float64 { return r.GetLatency(Claim).P99 }},
+	{"barrier p50 ms", func(r *Result) float64 { return r.GetLatency(Barrier).P50 }},
+	{"barrier max ms", func(r *Result) float64 { return r.GetLatency(Barrier).Max }},
 	{"server µs/grant", func(r *Result) float64 { return r.getMicrosecondsPerGrant(r.Servers) }},
 	{"proxy µs/grant", func(r *Result) float64 { return r.getMicrosecondsPerGrant(r.Proxies, r.HostProxies) }},
+	{"requests/grant", func(r *Result) float64 { return r.divideByGrants(float64(r.Locks.RequestCount)) }},
 	{"entries/grant", func(r *Result) float64 { return r.divideByGrants(float64(r.Locks.EntryCount)) }},
 	{"events/grant", func(r *Result) float64 { return r.divideByGrants(float64(r.Locks.EventCount)) }},
 	{"join s", func(r *Result) float64 { return r.Locks.JoinSeconds }},

@@ -18,6 +18,10 @@ const (
 	Renewal
 	// Handover is the time from the send of a lock's release until its next waiter has the grant.
 	Handover
+	// Claim is the time from the scheduled submission of a queue's item until a worker has it.
+	Claim
+	// Barrier is the time from the first arrival of a generation until its last participant knows that it is open.
+	Barrier
 	// BulkWrite has the large transactions of the bulk workload, which are not in Write.
 	BulkWrite
 	Watch
@@ -33,7 +37,7 @@ const (
 )
 
 var latencyNames = [latencyCount]string{
-	"read", "write", "lock", "renewal", "handover", "bulk_write",
+	"read", "write", "lock", "renewal", "handover", "claim", "barrier", "bulk_write",
 	"watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
 }
 

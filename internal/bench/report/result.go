@@ -44,7 +44,7 @@ type Result struct {
 
 	// Burst is set by the burst workload.
 	Burst *BurstSchedule `json:"burst,omitempty"`
-	// Locks is set by the queued-locks workload, which has one process.
+	// Locks is set by the workloads of package locks, which have one process.
 	Locks *LockCosts `json:"locks,omitempty"`
 
 	// The next fields derive from those above.

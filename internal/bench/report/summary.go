@@ -17,7 +17,7 @@ func (i *Interval) FormatProgress(lengthSeconds float64, outstandingCount int, v
 		}
 	}
 	line.WriteString(" | p99 ms:")
-	for _, kind := range []Latency{Read, Write, Lock, Handover, BulkWrite, Watch, SendLag} {
+	for _, kind := range []Latency{Read, Write, Lock, Handover, Claim, Barrier, BulkWrite, Watch, SendLag} {
 		if p99, hasSamples := i.P99[kind.String()]; hasSamples {
 			fmt.Fprintf(&line, " %s %.2f", kind, p99)
 		}

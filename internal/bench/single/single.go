@@ -49,6 +49,7 @@ var Operations = []Operation{
 	{"get", "Read one key, linearizably", 1000, true, true, func() operation { return &readOperation{} }},
 	{"range", "Read consecutive keys, linearizably", 256, true, true, func() operation { return &readOperation{isRange: true} }},
 	{"txn", "Compare a key's mod revision and swap its value", 1000, true, true, func() operation { return &swapOperation{} }},
+	{"add", "Add 1 to one counter", 1000, false, true, func() operation { return &addOperation{} }},
 	{"keepalive", "Renew leases, each on its own stream", 1000, false, true, func() operation { return &keepaliveOperation{} }},
 	{"watch-catch-up", "Watch a history from its start to its end", 64, false, false, func() operation { return &catchUpOperation{} }},
 	{"lock", "Queue on one lock of the Lock service, and unlock at once", 1000, false, false, func() operation { return &lockOperation{} }},
