@@ -79,10 +79,16 @@ func newConnection(config Config) (*connection, error) {
 // Invoke implements grpc.ClientConnInterface.
 func (c *connection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
 	isRestarted := false
-	return c.sendRequest(ctx, isRepeatable(request), func(ctx context.Context, l *link) error {
+	canRepeat := isRepeatable(request)
+	return c.sendRequest(ctx, canRepeat, func(ctx context.Context, l *link) error {
 		if isRestarted {
 			l.restartedCallCount.Add(1)
 			defer l.restartedCallCount.Add(-1)
+		} else if canRepeat {
+			// Unlike a write, a read need not wait for the link that the client has left.
+			var cancel context.CancelCauseFunc
+			ctx, cancel = joinContexts(ctx, l.ctx)
+			defer cancel(nil)
 		}
 		err := l.Invoke(ctx, method, request, response)
 		isRestarted = status.Code(err) == codes.Canceled

@@ -149,6 +149,7 @@ func newWorkerEnrollment(response workerResponse) enrollment {
 }
 
 // Handler runs one job under a context that ends with the job's and with that of Work.
+// Its call of Complete also claims the next job, so it should return soon afterwards.
 type Handler func(ctx context.Context, job *Job) error
 
 // Work claims one job after another and calls handle for each, at one request per job. Call it from several goroutines

@@ -103,6 +103,8 @@ func (c *Client) grantSession(ctx context.Context) (*Session, error) {
 	s.epoch.Store(1)
 	// The lease of an unanswered attempt has no keys, and expires.
 	err := c.connection.sendRequest(ctx, true, func(ctx context.Context, l *link) error {
+		ctx, cancel := joinContexts(ctx, l.ctx)
+		defer cancel(nil)
 		s.cluster = l.cluster
 		s.renewalSendTime.Store(int64(readClock()))
 		response, err := etcdserverpb.NewLeaseClient(l).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})

@@ -20,6 +20,7 @@ type workPeriod struct {
 // The context of work ends with ctx, and like that of Context. If its cause is ErrSuspended and work returns an
 // error, RunSuspendable waits until the cluster confirms that the lock has been held throughout, and calls work again
 // with a new context. So work must keep its progress outside itself, and return nil only when it has finished.
+// A write that the outage has interrupted may have been applied.
 // RunSuspendable returns any other result of work, the cause of ctx's end, or the cause of the lock's loss.
 //
 // From the first call on, the lock is renewed through outages until Unlock or Config.SuspensionTimeout.

@@ -30,6 +30,20 @@ Five replicas of `5c152d4`, TLS and auth, direct, on loopback. A TCP relay delay
 The move itself takes about 100 ms. The request that is in flight waits 500 ms more, because canceling a write on a server that is only slow would make its outcome unknown.
 Occasional packet loss wins no three rounds, so it causes no move.
 
+### A frozen leader
+
+The target is no failed request and a gap of at most 300 ms. Three replicas and 12 direct clients with warm spares shared two cores of a busy machine. Each client ran a loop of gets, one of puts,
+and one of `Lock` and `Unlock`. These are the ranges of each loop's longest gap in ms, over three freezes by SIGSTOP before the change and three after it.
+
+| Loop | Clients of a follower | Clients of the leader, before | After |
+|---|---|---|---|
+| Get | 175-227 | 767-794 | 220-253 |
+| Lock | 183-226 | 256-291 | 224-253 |
+| Put | 173-230 | 770-800, one failure each | 729-769, one failure each |
+
+A read waited for the 500 ms of silence that only a write needs. It is now repeated when the client moves, and so is the grant of a lease.
+**Puts miss the target.** One that a frozen leader may have received can be repeated only with a numbered write session, as a proxy has.
+
 ## The wrong guess: that probes are cheap
 
 A probe is, but a spare's TLS handshake is not, and all clients of an overloaded cluster become suspicious together. 300 clients each hold a session and keep three calls outstanding

@@ -109,14 +109,31 @@ func TestLockCommandsFollowClientFromSlowLink(t *testing.T) {
 	t.Run("Release", func(t *testing.T) { checkCallLeavesSlowLink(t, coordinationpb.Coordination_Release_FullMethodName) })
 }
 
-func checkCallLeavesSlowLink(t *testing.T, method string) {
+func TestReadFollowsClientFromSlowLink(t *testing.T) {
 	t.Parallel()
-	var firstLink cluster.Backend
-	f, calls := newRoutedInterruptingFixture(t, method, func(relayAddress string) string {
+	f, calls, firstLink := newBalancedInterruptingFixture(t, coordinationpb.Coordination_ListContenders_FullMethodName)
+	waitForLeader := startCall(func() (client.Leader, error) { return f.store.GetLeader(f.ctx, "neighbor") })
+	<-calls
+	firstLink.ResponseDelay.Store(int64(150 * time.Millisecond))
+	testutil.RequireResult(waitForLeader())(t)
+}
+
+// newBalancedInterruptingFixture also returns the backend of the store's first connection.
+func newBalancedInterruptingFixture(
+	t *testing.T, method string,
+) (f libraryFixture, calls <-chan interruptedCall, firstLink *cluster.Backend) {
+	firstLink = &cluster.Backend{}
+	f, calls = newRoutedInterruptingFixture(t, method, func(relayAddress string) string {
 		firstLink.Address = relayAddress
 		otherLinks := slices.Repeat([]*cluster.Backend{{Address: relayAddress}}, 1000)
-		return cluster.StartBalancer(t, append([]*cluster.Backend{&firstLink}, otherLinks...)...)
+		return cluster.StartBalancer(t, append([]*cluster.Backend{firstLink}, otherLinks...)...)
 	})
+	return f, calls, firstLink
+}
+
+func checkCallLeavesSlowLink(t *testing.T, method string) {
+	t.Parallel()
+	f, calls, firstLink := newBalancedInterruptingFixture(t, method)
 	waitForLock := startCall(func() (*client.Lock, error) {
 		lock, err := f.store.Lock(f.ctx, "job")
 		if err == nil {

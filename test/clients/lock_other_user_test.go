@@ -2,6 +2,7 @@ package clients
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,13 +24,14 @@ type otherUserFixture struct {
 	guardID int
 }
 
-func newOtherUserFixture(t *testing.T, ttl time.Duration) otherUserFixture {
+func newOtherUserFixture(t *testing.T, ttl time.Duration, flags ...string) otherUserFixture {
 	if os.Geteuid() != 0 {
 		t.Skip("a process of another user needs root")
 	}
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	holder := cluster.NewProcess(t, "lock", "lock", "job", "--ttl", ttl.String(), "--endpoints", c.GetEndpoints()[0], "--",
 		"setpriv", "--reuid", "65534", "sh", "-c", "echo $$ $PPID started; exec sleep 90")
+	holder.Arguments = slices.Insert(holder.Arguments, 2, flags...)
 	// CAP_SETUID replaces sudo, and CAP_DAC_OVERRIDE gives access to the test binary.
 	const capabilities = "+setuid,+dac_override"
 	holder.CommandPrefix = []string{"setpriv", "--reuid", "65533", "--inh-caps", capabilities, "--ambient-caps", capabilities, "--pdeathsig", "keep"}

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -134,6 +135,34 @@ func TestGuardSuspendsCommandOfStoppedLockCommand(t *testing.T) {
 	j.holder.Resume()
 	expectExit(t, j.holder, 76, `.*lock lost, command stopped: .*(expired|deleted).*`)
 	j.requireOutputSize(outputSize)
+}
+
+func TestCommandOfOtherUserKeepsLockInsteadOfSuspension(t *testing.T) {
+	t.Parallel()
+	f := newOtherUserFixture(t, otherUserTTL, "--suspend")
+	f.holder.Pause()
+	f.holder.WaitForLog("renews the lease until")
+	time.Sleep(otherUserTTL / 2)
+	requireKeyCount(t, t.Context(), f.NewClient(), "job/", 1)
+}
+
+func TestForegroundDoesNotContinueCommandWithExpiredLock(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	terminal := startShell(t, c, `"$0" lock job --suspend --ttl 4s -- sh -c 'echo started; read line; echo "$line"' >> "$1"
+		echo "code $?" >> "$1"; read line; fg; echo "code $?" >> "$1"`)
+	terminal.waitForLog("started")
+	terminal.writeInput("\x1a")
+	stoppedLog := fmt.Sprintf("started\ncode %d", 128+syscall.SIGTSTP)
+	terminal.waitForLog(stoppedLog)
+	waitForContenderCount(t, c.NewClient(), "job", 0)
+	terminal.writeInput("for the shell\nfor the command\n")
+	terminal.waitForLog(stoppedLog + "\ncode 76")
+}
+
+func TestSuspendableCommandHasJobControl(t *testing.T) {
+	t.Parallel()
+	checkJobControl(t, "--suspend")
 }
 
 func TestLockCommandRefusesInvalidSuspensionFlags(t *testing.T) {
