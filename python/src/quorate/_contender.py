@@ -7,14 +7,14 @@ import contextlib
 import dataclasses
 import enum
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._connection import describe_timeout
 from ._context import Context, Flag
 from ._key_watcher import KeyWatch, KeyWatcher
-from ._link import COORDINATION_SERVICE, Response
+from ._link import COORDINATION_SERVICE
 from ._lock_lease import LockLease
 from ._outcome import get_failure
 from ._ownership import START_FRACTION, Ownership
@@ -23,16 +23,14 @@ from .errors import (
     LeaseUnconfirmedError,
     LockHeldError,
     LockLostError,
-    OutcomeUnknownError,
     QuorateError,
     RequestError,
-    SessionEndedError,
 )
 from .transactions import decode_key
 
-_ABSENT = coordination.CONTENDER_STATE_UNSPECIFIED
+ABSENT = coordination.CONTENDER_STATE_UNSPECIFIED
 _WAITING = coordination.CONTENDER_STATE_WAITING
-_GRANTED = coordination.CONTENDER_STATE_GRANTED
+GRANTED = coordination.CONTENDER_STATE_GRANTED
 _BROKEN = coordination.CONTENDER_STATE_BROKEN
 
 # It saves a lock that is held briefly the watch of its key.
@@ -41,7 +39,7 @@ _HOLDER_WATCH_DELAY = 0.1
 _REJECTION_DELAY = 2.0
 
 
-class _Departure(enum.Enum):
+class Departure(enum.Enum):
     """The progress of a final command: Complete, or Transfer to another client. Each replaces the Release."""
 
     NONE = enum.auto()
@@ -77,7 +75,7 @@ class Contender(Ownership):
         self.token = 0
         #: The keys of the held names, with their tokens. It is complete when wait_for_grant returns.
         self.fences: list[coordination.Fence] = []
-        self.state: int = _ABSENT
+        self.state: int = ABSENT
         #: A revision at which the contender was on its lease and not broken.
         self.verified_revision = 0
         self._lease = lease
@@ -88,7 +86,7 @@ class Contender(Ownership):
         self._transfer_target: LockLease | None = None
         # It exists while a command that moves or deletes the key is in progress. There is one at a time.
         self._command_ended: Flag | None = None
-        self._departure = _Departure.NONE
+        self._departure = Departure.NONE
         # The events that have arrived during a final command, which may be its own.
         self._deferred_events: list[pb.KeyValue] = []
         # Why the release does not prove that the lock lasted until then.
@@ -118,7 +116,7 @@ class Contender(Ownership):
         self.cluster_context.start_task(self._run_lifecycle())
 
     def get_stop_cause(self) -> QuorateError | None:
-        if self._departure is not _Departure.NONE:
+        if self._departure is not Departure.NONE:
             return ClosedError("completed or transferred by its owner")
         return super().get_stop_cause()
 
@@ -132,7 +130,7 @@ class Contender(Ownership):
     async def wait_for_grant(self, context: Context) -> None:
         """Return when the lock is held with a recent renewal. After an outage, its deadline may be near."""
         with Context(context, self.context) as wait_context:
-            await self._wait_until(context, wait_context, lambda: self.state == _GRANTED)
+            await self._wait_until(context, wait_context, lambda: self.state == GRANTED)
             await self._read_grant(wait_context)
             await self._wait_until(context, wait_context, lambda: self.get_time_until(START_FRACTION) > 0)
         self.max_suspension = 0
@@ -159,10 +157,10 @@ class Contender(Ownership):
 
     def record_state(self, state: int, revision: int) -> None:
         """Record what a response, an event or a listing has shown at revision. They arrive in any order."""
-        if state not in (_WAITING, _GRANTED):
+        if state not in (_WAITING, GRANTED):
             self.state = state
             self.report_loss(self._build_loss_error(state))
-        elif self.state != _GRANTED:
+        elif self.state != GRANTED:
             self.state = state
             self.changed.set()
             if state == _WAITING:
@@ -195,7 +193,7 @@ class Contender(Ownership):
             self._lease.request_release(ClosedError("the lock was released"))
         if self._lease.release_context.has_ended():
             await self.cluster_context.wait_for_flag(self._lease.released)
-        if may_exist and self._departure is not _Departure.APPLIED:
+        if may_exist and self._departure is not Departure.APPLIED:
             await self._delete_key()
         self._release_answered.set()
         first_lease.reserved_names.difference_update(self._reserved_names)
@@ -224,7 +222,7 @@ class Contender(Ownership):
         self.key = stored.key
         self.token = stored.token
         self.record_state(stored.state, stored.mod_revision)
-        self._watch_key(_HOLDER_WATCH_DELAY if self.state == _GRANTED else 0)
+        self._watch_key(_HOLDER_WATCH_DELAY if self.state == GRANTED else 0)
         self._request_missed_renewal()
 
     def _request_missed_renewal(self) -> None:
@@ -239,17 +237,17 @@ class Contender(Ownership):
     def _handle_event(self, stored: pb.KeyValue) -> None:
         if stored.mod_revision <= self.verified_revision:
             return
-        if self._departure is _Departure.PENDING:
+        if self._departure is Departure.PENDING:
             self._deferred_events.append(stored)
             return
         lease_ids = [lease.id for lease in (self._lease, self._transfer_target) if lease]
         if stored.create_revision != self.token or stored.lease_id not in lease_ids:
-            self.record_state(_ABSENT, 0)
-        elif stored.contender_state == _ABSENT:
+            self.record_state(ABSENT, 0)
+        elif stored.contender_state == ABSENT:
             self._lease.request_listing()
         else:
             # A later version may have the value of a user's put.
-            if self.is_waiting() and stored.contender_state == _GRANTED and stored.version == 2:
+            if self.is_waiting() and stored.contender_state == GRANTED and stored.version == 2:
                 self._record_grant_event(stored)
             self.record_state(stored.contender_state, stored.mod_revision)
 
@@ -291,7 +289,7 @@ class Contender(Ownership):
         context = self.cluster_context
         lease = self._lease
         token = self.token
-        if not token or self._departure is _Departure.UNKNOWN:
+        if not token or self._departure is Departure.UNKNOWN:
             stored, _ = await self._find_contender(context)
             if not stored.token:
                 return
@@ -300,11 +298,11 @@ class Contender(Ownership):
         first_epoch = lease.epoch
         request = coordination.ReleaseRequest(key=self.key, token=token, is_unused=self._is_unused(token))
         state = (await lease.send_command(context, request, coordination.ReleaseResponse)).previous_state
-        if state == _ABSENT and lease.epoch != first_epoch:
+        if state == ABSENT and lease.epoch != first_epoch:
             is_released = await self._is_own_removal(lease.context)
             self._answer_release(None if is_released else LeaseUnconfirmedError("the response to the release was lost"))
         else:
-            self._answer_release(None if state == _GRANTED else self._build_loss_error(state))
+            self._answer_release(None if state == GRANTED else self._build_loss_error(state))
 
     async def _find_contender(self, context: Context) -> tuple[coordination.Contender, int]:
         """Fence the unanswered commands. Return the lease's contender for name, or an empty one, and the revision."""
@@ -330,196 +328,6 @@ class Contender(Ownership):
             )
         return False
 
-    async def confirm_ownership(self, context: Context) -> None:
-        if self._command_ended:
-            # A Release would not find a key that has just moved.
-            await self._wait_for_command(context)
-            context.raise_if_ended()
-            self.context.raise_if_ended()
-        if self._has_own_lease:
-            with Context(context, self.context) as read_context:
-                listed, revision = await self.connection.list_contenders(read_context, self.name, self._lease.id)
-            self.record_state(
-                next((stored.state for stored in listed if stored.token == self.token), _ABSENT), revision
-            )
-            self.context.raise_if_ended()
-            return
-        # The response to Release has the state before it, so the confirmation costs no further call.
-        self.request_release(ClosedError("closed by its owner"))
-        with Context(context, self.cluster_context) as wait_context:
-            timeout = self.get_time_until(1) + self.max_suspension
-            if not await wait_context.wait_for_flag(self._release_answered, timeout=timeout):
-                raise wait_context.get_cause() or LeaseUnconfirmedError("the lock's release was not confirmed in time")
-        if self._release_error:
-            raise self._release_error
-
-    async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
-        conditions = [
-            pb.Compare(target=pb.Compare.CREATE_REVISION, key=fence.key, create_revision=fence.token)
-            for fence in self.fences
-        ]
-        response = await self.connection.send_transaction(context, conditions, operations)
-        if not response.succeeded:
-            self.record_state(_ABSENT, 0)
-            raise self._build_loss_error(_ABSENT)
-        return response
-
-    async def proclaim_value(self, context: Context, value: bytes) -> None:
-        await self._wait_for_command(context)
-        request = coordination.ProclaimRequest(key=self.fences[0].key, token=self.fences[0].token, value=value)
-        lease = self._lease
-        try:
-            response = await lease.send_command(
-                context, request, coordination.ProclaimResponse, is_repeatable=False, ends_at_failover=False
-            )
-        except RequestError as error:
-            reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
-            if get_failure(error).reason not in reasons:
-                raise
-            if not self.context.has_ended() and not self.is_settled_on(lease):
-                # Another thread has moved the key meanwhile.
-                return await self.proclaim_value(context, value)
-            self.record_state(_ABSENT, 0)
-            raise self._build_loss_error(_ABSENT) from None
-        self.record_state(_GRANTED, response.header.revision)
-        return None
-
-    async def get_own_lease_id(self, context: Context) -> int:
-        """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
-        try:
-            with Context(context, self.context) as move_context:
-                while not self._has_own_lease and self.check_deadline():
-                    if self._command_ended:
-                        await self._wait_for_command(move_context)
-                        move_context.raise_if_ended()
-                    elif self._lease.contenders == {self} and not self._lease.is_session:
-                        self._lease.is_shared = False
-                        self._has_own_lease = True
-                    else:
-                        self._start_transfer(await self._services.grant_lease(move_context))
-        except QuorateError:
-            if self.check_deadline():
-                raise
-        # A lock that has ended without a lease of its own gets none. Servers choose only positive IDs.
-        return self._lease.id if self._has_own_lease else -self._lease.id
-
-    def _start_transfer(self, target: LockLease) -> None:
-        """Let a background task move the key, since an interrupted Transfer would leave its lease unknown."""
-        if self._has_own_lease or self._command_ended or self.context.has_ended():
-            target.request_release(ClosedError("the lease has no locks"))
-            return
-        target.is_shared = False
-        target.add_contender(self)
-        self._transfer_target = target
-        self._command_ended = Flag()
-        self.context.start_task(self._transfer_key(target))
-
-    async def _transfer_key(self, target: LockLease) -> None:
-        source = self._lease
-        self.send_time = min(self.send_time, target.send_time)
-        request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id)
-        try:
-            # A repeated Transfer is rejected if the first was applied, so the listing decides in every case.
-            with contextlib.suppress(RequestError):
-                await source.send_command(self.context, request, coordination.TransferResponse)
-            send_time = target.send_time
-            listed, revision = await self.connection.list_contenders(self.context, self.name, target.id)
-            if not listed:
-                raise LockLostError(f"the lock key {decode_key(self.key)!r} could not be moved to a lease of its own")
-        except QuorateError as error:
-            self.report_loss(error if isinstance(error, SessionEndedError) else LeaseUnconfirmedError(str(error)))
-        else:
-            self._lease = target
-            self._transfer_target = None
-            self._has_own_lease = True
-            source.remove_contender(self)
-            self.record_state(listed[0].state, revision)
-            self.extend_deadline(send_time)
-        self._end_command()
-
     async def _wait_for_command(self, context: Context) -> None:
         while self._command_ended and not context.has_ended():
             await context.wait_for_flag(self._command_ended)
-
-    def _end_command(self) -> None:
-        assert self._command_ended
-        self._command_ended.set()
-        self._command_ended = None
-
-    async def transfer_to_lease(self, context: Context, lease_id: int) -> None:
-        async with self._leave_lease(context):
-            if lease_id == self._lease.id:
-                raise ValueError(f"lease_id is {lease_id}, which is the lock's own lease")
-            request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=lease_id)
-            await self._send_final_command(context, request, coordination.TransferResponse)
-
-    @contextlib.asynccontextmanager
-    async def _leave_lease(self, context: Context) -> AsyncIterator[None]:
-        """Run a block that calls _send_final_command. The contender ends, unless the command has certainly failed."""
-        await self._wait_for_command(context)
-        context.raise_if_ended()
-        if not self.check_deadline():
-            self.context.raise_if_ended()
-        self._command_ended = Flag()
-        self._departure = _Departure.PENDING
-        try:
-            yield
-            self._departure = _Departure.APPLIED
-        except OutcomeUnknownError:
-            self._departure = _Departure.UNKNOWN
-            raise
-        finally:
-            self._end_command()
-            if self._departure is _Departure.PENDING:
-                self._cancel_departure()
-            else:
-                self.request_release(ClosedError("completed or transferred by its owner"))
-
-    def _cancel_departure(self) -> None:
-        """Catch up with what has happened during the failed command."""
-        self._departure = _Departure.NONE
-        if cause := self.get_stop_cause():
-            self._run_stop_callbacks(cause)
-        while self._deferred_events:
-            self._handle_event(self._deferred_events.pop(0))
-        self._request_missed_renewal()
-
-    async def _send_final_command(
-        self,
-        context: Context,
-        request: coordination.CompleteRequest | coordination.TransferRequest,
-        response_type: type[Response],
-    ) -> Response | coordination.Contender:
-        """Apply request once. If its response was lost, return the lease's new contender for name, or an empty one."""
-        # A large command on a narrow network would be canceled for ever, so only the first attempt can be.
-        ends_at_failover = True
-        while True:
-            try:
-                return await self._lease.send_command(
-                    context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
-                )
-            except OutcomeUnknownError as error:
-                if (stored := await self._resolve_final_command(context, error)) is not None:
-                    return stored
-                ends_at_failover = False
-            except RequestError as error:
-                if get_failure(error).reason == coordination.Failure.REASON_CONTENDER_LOST:
-                    self.record_state(_ABSENT, 0)
-                    raise self._build_loss_error(_ABSENT) from None
-                raise self._lease.context.get_cause() or error from None
-
-    async def _resolve_final_command(
-        self, context: Context, unknown_outcome: OutcomeUnknownError
-    ) -> coordination.Contender | None:
-        """Return None if the command was not applied, and can no longer be. Raise if the cluster cannot tell."""
-        try:
-            stored, revision = await self._find_contender(context)
-        except QuorateError:
-            raise unknown_outcome from None
-        if stored.token == self.token:
-            self.record_state(stored.state, revision)
-            return None
-        # Only claim_next can have created the key again.
-        if stored.token or await self._is_own_removal(context):
-            return stored
-        raise unknown_outcome from None

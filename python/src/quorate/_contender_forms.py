@@ -6,8 +6,9 @@ import hashlib
 from collections.abc import Iterable
 
 from . import _coordination_pb2 as coordination
-from ._contender import Contender, ContenderServices
+from ._contender import ContenderServices
 from ._context import Context
+from ._holder import Holder
 from ._lock_lease import ALL_NAMES, LockLease
 from ._outcome import get_failure
 from .errors import RequestError
@@ -17,7 +18,7 @@ from .transactions import decode_key
 _MAX_INLINE_NAME_COUNT = 32
 
 
-class LockContender(Contender):
+class LockContender(Holder):
     """A lock, a candidate or a share of one name."""
 
     def __init__(self, request: coordination.AcquireRequest, lease: LockLease, services: ContenderServices) -> None:
@@ -32,7 +33,7 @@ class LockContender(Contender):
         return f"a lock needs read and write permission for the key {name!r} and the prefix {name + '/'!r}"
 
 
-class GroupContender(Contender):
+class GroupContender(Holder):
     """Several names. Their keys change together, so the first one stands for all."""
 
     def __init__(self, request: coordination.AcquireAllRequest, lease: LockLease, services: ContenderServices) -> None:
@@ -54,7 +55,7 @@ class NameSet:
         self.waiter_name = self.names[0] + b"/any-" + self.id[:16].hex().encode()
 
 
-class AnyContender(Contender):
+class AnyContender(Holder):
     """The waiter for any name of a set. Its grant creates a key for one name, so it shares its lease with no other."""
 
     def __init__(self, name_set: NameSet, value: bytes, lease: LockLease, services: ContenderServices) -> None:
@@ -87,7 +88,7 @@ class AnyContender(Contender):
             self._record_holder((await self._send_wait(context)).holder)
 
 
-class AdoptedContender(Contender):
+class AdoptedContender(Holder):
     """A holder that another client has transferred to the lease. members[0] is the key of the requested name."""
 
     def __init__(

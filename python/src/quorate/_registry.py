@@ -156,7 +156,7 @@ class Registry:
                     raise
             contender = None
 
-    async def adopt_contender(self, context: Context, lease: LockLease, name: bytes) -> Contender:
+    async def adopt_contender(self, context: Context, lease: LockLease, name: bytes) -> AdoptedContender:
         """Wait until a contender for name has been transferred to lease, and return it when it is granted."""
         with Context(context, lease.context) as wait_context:
             while True:

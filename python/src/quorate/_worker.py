@@ -4,15 +4,16 @@ from __future__ import annotations
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
-from ._contender import Contender, ContenderServices
+from ._contender import ContenderServices
 from ._context import Context
+from ._holder import Holder
 from ._lock_lease import LockLease
 from ._outcome import get_failure
 from .errors import ClosedError, LockLostError, RequestError
 from .transactions import decode_key
 
 
-class Worker(Contender):
+class Worker(Holder):
     """One claim. With claims_next, its completion creates the worker for the next claim."""
 
     queues_again_after_loss = True

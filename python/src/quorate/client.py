@@ -15,10 +15,11 @@ from . import _etcd_pb2 as pb
 from ._binding import describe_own_process
 from ._cluster import Cluster
 from ._connection import Connection
-from ._contender import Contender, ContenderServices
+from ._contender import ContenderServices
 from ._contender_forms import AnyContender, GroupContender, LockContender, NameSet
 from ._context import Context, jitter
 from ._failover import Selector
+from ._holder import Holder
 from ._interface import BlockingResource, Call, Resource, check_timeout, prepare_opening, prepare_wait, run_as_call
 from ._link import COORDINATION_SERVICE, Link, Metadata
 from ._lock_lease import ALL_NAMES, LockLease
@@ -437,7 +438,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         self,
         context: Context,
         reserved_names: list[bytes],
-        create_contender: Callable[[LockLease, ContenderServices], Contender],
+        create_contender: Callable[[LockLease, ContenderServices], Holder],
     ) -> _Lock:
         contender = await self._registry.acquire_contender(context, reserved_names, create_contender)
         return self._lock_type(self._runtime, contender, self._request_timeout)

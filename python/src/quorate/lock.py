@@ -5,8 +5,8 @@ from __future__ import annotations
 import dataclasses
 
 from . import _coordination_pb2 as coordination
-from ._contender import Contender
 from ._context import Context
+from ._holder import Holder
 from ._interface import Call, run_as_call
 from ._runtime import Runtime
 from .session import BaseSession, Session
@@ -33,7 +33,7 @@ def encode_share(share: Share) -> coordination.Share:
 class BaseHolder(BaseSession):
     """A lock or a job: a session that also ends when it is broken, or when its key is deleted. They share leases."""
 
-    def __init__(self, runtime: Runtime, contender: Contender, request_timeout: float) -> None:
+    def __init__(self, runtime: Runtime, contender: Holder, request_timeout: float) -> None:
         """Use a method of Client or WorkQueue."""
         super().__init__(runtime, contender, request_timeout)
         self._contender = contender

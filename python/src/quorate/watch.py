@@ -131,7 +131,8 @@ class BaseWatch(Resource):
     def _take_change(self) -> Change | None:
         """Run in the reader's thread, so that no cancellation can come between the removal and the delivery."""
         self._runtime.raise_if_inherited()
-        return self._buffer.changes.popleft() if self._buffer.changes else None
+        changes = self._buffer.changes
+        return changes.popleft() if changes else None
 
     def _is_closed(self) -> bool:
         return self._buffer.context.has_ended() and not self._buffer.changes

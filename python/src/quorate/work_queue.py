@@ -122,13 +122,17 @@ class BaseJobIterator(Resource, Generic[_Job]):
 
     async def _claim_next_job(self, context: Context) -> _Job:
         previous = self._iteration.worker
+        successor = None
         if previous:
             previous.claims_next = False
             previous.request_release(ClosedError("the next job was requested"))
             await previous.wait_for_release(read_clock())
+            successor = previous.successor
+            # Otherwise a reference to one job would keep all later ones in memory.
+            previous.successor = None
         self._iteration.worker = None
         with Context(context, self._iteration.context) as claim_context:
-            job = await self._queue._claim_job(claim_context, successor=previous and previous.successor)
+            job = await self._queue._claim_job(claim_context, successor=successor)
         job._worker.claims_next = True
         self._iteration.worker = job._worker
         if cause := self._iteration.context.get_cause():

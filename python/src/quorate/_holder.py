@@ -1,0 +1,216 @@
+"""The commands of a contender after its grant."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import AsyncIterator
+
+from . import _coordination_pb2 as coordination
+from . import _etcd_pb2 as pb
+from ._contender import ABSENT, GRANTED, Contender, Departure
+from ._context import Context, Flag
+from ._link import Response
+from ._lock_lease import LockLease
+from ._outcome import get_failure
+from .errors import (
+    ClosedError,
+    LeaseUnconfirmedError,
+    LockLostError,
+    OutcomeUnknownError,
+    QuorateError,
+    RequestError,
+    SessionEndedError,
+)
+from .transactions import decode_key
+
+
+class Holder(Contender):
+    """Adds fenced writes, the move to a lease of its own, and the final commands that replace the Release."""
+
+    async def confirm_ownership(self, context: Context) -> None:
+        if self._command_ended:
+            # A Release would not find a key that has just moved.
+            await self._wait_for_command(context)
+            context.raise_if_ended()
+            self.context.raise_if_ended()
+        if self._has_own_lease:
+            with Context(context, self.context) as read_context:
+                listed, revision = await self.connection.list_contenders(read_context, self.name, self._lease.id)
+            self.record_state(next((stored.state for stored in listed if stored.token == self.token), ABSENT), revision)
+            self.context.raise_if_ended()
+            return
+        # The response to Release has the state before it, so the confirmation costs no further call.
+        self.request_release(ClosedError("closed by its owner"))
+        with Context(context, self.cluster_context) as wait_context:
+            timeout = self.get_time_until(1) + self.max_suspension
+            if not await wait_context.wait_for_flag(self._release_answered, timeout=timeout):
+                raise wait_context.get_cause() or LeaseUnconfirmedError("the lock's release was not confirmed in time")
+        if self._release_error:
+            raise self._release_error
+
+    async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
+        conditions = [
+            pb.Compare(target=pb.Compare.CREATE_REVISION, key=fence.key, create_revision=fence.token)
+            for fence in self.fences
+        ]
+        response = await self.connection.send_transaction(context, conditions, operations)
+        if not response.succeeded:
+            self.record_state(ABSENT, 0)
+            raise self._build_loss_error(ABSENT)
+        return response
+
+    async def proclaim_value(self, context: Context, value: bytes) -> None:
+        await self._wait_for_command(context)
+        request = coordination.ProclaimRequest(key=self.fences[0].key, token=self.fences[0].token, value=value)
+        lease = self._lease
+        try:
+            response = await lease.send_command(
+                context, request, coordination.ProclaimResponse, is_repeatable=False, ends_at_failover=False
+            )
+        except RequestError as error:
+            reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
+            if get_failure(error).reason not in reasons:
+                raise
+            if not self.context.has_ended() and not self.is_settled_on(lease):
+                # Another thread has moved the key meanwhile.
+                return await self.proclaim_value(context, value)
+            self.record_state(ABSENT, 0)
+            raise self._build_loss_error(ABSENT) from None
+        self.record_state(GRANTED, response.header.revision)
+        return None
+
+    async def get_own_lease_id(self, context: Context) -> int:
+        """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
+        try:
+            with Context(context, self.context) as move_context:
+                while not self._has_own_lease and self.check_deadline():
+                    if self._command_ended:
+                        await self._wait_for_command(move_context)
+                        move_context.raise_if_ended()
+                    elif self._lease.contenders == {self} and not self._lease.is_session:
+                        self._lease.is_shared = False
+                        self._has_own_lease = True
+                    else:
+                        self._start_transfer(await self._services.grant_lease(move_context))
+        except QuorateError:
+            if self.check_deadline():
+                raise
+        # A lock that has ended without a lease of its own gets none. Servers choose only positive IDs.
+        return self._lease.id if self._has_own_lease else -self._lease.id
+
+    def _start_transfer(self, target: LockLease) -> None:
+        """Let a background task move the key, since an interrupted Transfer would leave its lease unknown."""
+        if self._has_own_lease or self._command_ended or self.context.has_ended():
+            target.request_release(ClosedError("the lease has no locks"))
+            return
+        target.is_shared = False
+        target.add_contender(self)
+        self._transfer_target = target
+        self._command_ended = Flag()
+        self.context.start_task(self._transfer_key(target))
+
+    async def _transfer_key(self, target: LockLease) -> None:
+        source = self._lease
+        self.send_time = min(self.send_time, target.send_time)
+        request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id)
+        try:
+            # A repeated Transfer is rejected if the first was applied, so the listing decides in every case.
+            with contextlib.suppress(RequestError):
+                await source.send_command(self.context, request, coordination.TransferResponse)
+            send_time = target.send_time
+            listed, revision = await self.connection.list_contenders(self.context, self.name, target.id)
+            if not listed:
+                raise LockLostError(f"the lock key {decode_key(self.key)!r} could not be moved to a lease of its own")
+        except QuorateError as error:
+            self.report_loss(error if isinstance(error, SessionEndedError) else LeaseUnconfirmedError(str(error)))
+        else:
+            self._lease = target
+            self._transfer_target = None
+            self._has_own_lease = True
+            source.remove_contender(self)
+            self.record_state(listed[0].state, revision)
+            self.extend_deadline(send_time)
+        self._end_command()
+
+    def _end_command(self) -> None:
+        assert self._command_ended
+        self._command_ended.set()
+        self._command_ended = None
+
+    async def transfer_to_lease(self, context: Context, lease_id: int) -> None:
+        async with self._leave_lease(context):
+            if lease_id == self._lease.id:
+                raise ValueError(f"lease_id is {lease_id}, which is the lock's own lease")
+            request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=lease_id)
+            await self._send_final_command(context, request, coordination.TransferResponse)
+
+    @contextlib.asynccontextmanager
+    async def _leave_lease(self, context: Context) -> AsyncIterator[None]:
+        """Run a block that calls _send_final_command. The contender ends, unless the command has certainly failed."""
+        await self._wait_for_command(context)
+        context.raise_if_ended()
+        if not self.check_deadline():
+            self.context.raise_if_ended()
+        self._command_ended = Flag()
+        self._departure = Departure.PENDING
+        try:
+            yield
+            self._departure = Departure.APPLIED
+        except OutcomeUnknownError:
+            self._departure = Departure.UNKNOWN
+            raise
+        finally:
+            self._end_command()
+            if self._departure is Departure.PENDING:
+                self._cancel_departure()
+            else:
+                self.request_release(ClosedError("completed or transferred by its owner"))
+
+    def _cancel_departure(self) -> None:
+        """Catch up with what has happened during the failed command."""
+        self._departure = Departure.NONE
+        if cause := self.get_stop_cause():
+            self._run_stop_callbacks(cause)
+        while self._deferred_events:
+            self._handle_event(self._deferred_events.pop(0))
+        self._request_missed_renewal()
+
+    async def _send_final_command(
+        self,
+        context: Context,
+        request: coordination.CompleteRequest | coordination.TransferRequest,
+        response_type: type[Response],
+    ) -> Response | coordination.Contender:
+        """Apply request once. If its response was lost, return the lease's new contender for name, or an empty one."""
+        # A large command on a narrow network would be canceled for ever, so only the first attempt can be.
+        ends_at_failover = True
+        while True:
+            try:
+                return await self._lease.send_command(
+                    context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
+                )
+            except OutcomeUnknownError as error:
+                if (stored := await self._resolve_final_command(context, error)) is not None:
+                    return stored
+                ends_at_failover = False
+            except RequestError as error:
+                if get_failure(error).reason == coordination.Failure.REASON_CONTENDER_LOST:
+                    self.record_state(ABSENT, 0)
+                    raise self._build_loss_error(ABSENT) from None
+                raise self._lease.context.get_cause() or error from None
+
+    async def _resolve_final_command(
+        self, context: Context, unknown_outcome: OutcomeUnknownError
+    ) -> coordination.Contender | None:
+        """Return None if the command was not applied, and can no longer be. Raise if the cluster cannot tell."""
+        try:
+            stored, revision = await self._find_contender(context)
+        except QuorateError:
+            raise unknown_outcome from None
+        if stored.token == self.token:
+            self.record_state(stored.state, revision)
+            return None
+        # Only claim_next can have created the key again.
+        if stored.token or await self._is_own_removal(context):
+            return stored
+        raise unknown_outcome from None
