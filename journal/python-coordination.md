@@ -22,6 +22,17 @@
 An earlier measurement of 0.4, by another program, gave 35 to 44. One process is bound by its CPU: 2.1 ms for each handover, spread over `grpc.aio` and asyncio. So threads miss the target in some runs.
 An uncontended `with` block rose from 105 to 342 a second, in one run. The event loop and the protocol were not measured separately, except for [plain reads](python-event-loop.md).
 
+## A watch outlasts its contender
+
+The rate was 388 a second on a quiet machine. Timestamps showed that 1.1 to 1.5 ms passed between the end of a `with` block and the start of its `Release`, on two busy cores.
+The cancellation of the key's watch was written first, and woke the server. But a lease's next contender for a name has the same key.
+So an ended watch now stays for 0.2 s, and the next contender takes it over, with its last event. That saves two writes for each handover, and replaced a special case for work queues.
+
+| Three alternating runs of 3 s; two busy cores for everything | Before | After |
+|---|---|---|
+| End of the block to `Release`, median, µs | 1,471, 1,489, 1,131 | 771, 871, 601 |
+| Handovers a second | 164, 160, 234 | 206, 181, 302 |
+
 ## What went wrong
 
 - A new connection for renewals first waited for its identity probe. A proxy answers that only after its earlier writes, so [sessions still ended at a reconnection](reconnection-behind-writes.md).
