@@ -112,6 +112,9 @@ func (m *Machine) checkSetLimits(set *coord.NameSet) error {
 		// The ID of another set starts with the same bytes.
 		return errKeyExists
 	}
+	if err := m.checkNotQueue(set.QueueName); err != nil {
+		return err
+	}
 	for _, name := range set.Names {
 		if err := m.checkNotQueue(name); err != nil {
 			return err
@@ -207,16 +210,21 @@ func (m *Machine) findLongestAnyWaiter(name []byte) (longest *coord.Contender) {
 	return longest
 }
 
-// findDueSetWaiter returns the waiter that is due for a free name of set, which may be that of another set, or nil.
-func (m *Machine) findDueSetWaiter(set *coord.NameSet) *coord.Contender {
-	waiter := m.findSetWaiter(set)
-	if waiter == nil {
-		return nil
+// findDueAnyWaiter returns nil if waiter is nil or its set has no free name. Otherwise it returns waiter or an older
+// one, which is the oldest for the name that grantAnyWaiter gives it.
+func (m *Machine) findDueAnyWaiter(waiter *coord.Contender) *coord.Contender {
+	for waiter != nil {
+		name := waiter.Set.FindFreeName(waiter.Token, m.isUnused)
+		if name == nil {
+			return nil
+		}
+		longest := m.findLongestAnyWaiter(name)
+		if longest == waiter {
+			break
+		}
+		waiter = longest
 	}
-	if name := set.FindFreeName(waiter.Token, m.isUnused); name != nil {
-		return m.findLongestAnyWaiter(name)
-	}
-	return nil
+	return waiter
 }
 
 // grantAnyWaiter gives waiter a free name, which must exist, or deletes it if it cannot have that name's key.

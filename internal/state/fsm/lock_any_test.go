@@ -204,3 +204,34 @@ func TestRestoreFromBackupEndsGroupsAndSets(t *testing.T) {
 	m.requireFailure(buildAcquireAll(6, "a", "b"), coordinationpb.Failure_REASON_RESTORE_DELAY)
 	m.requireFailure(buildAcquireAny(6, "a", "c"), coordinationpb.Failure_REASON_RESTORE_DELAY)
 }
+
+// The name that a waiter's token selects differs with each number of earlier writes.
+func TestWaiterTakesNoNameOfAnOlderWaiterWhenSeveralBecomeFree(t *testing.T) {
+	for writeCount := range 8 {
+		m := newLockMachine(t)
+		group := m.acquireGroup(buildAcquireAll(1, "a", "b"))
+		m.acquireLock("c", 2)
+		m.acquireAny(buildAcquireAny(3, "b", "c"))
+		for range writeCount {
+			m.applyRequest(&pb.PutRequest{Key: []byte("data")})
+		}
+		m.acquireAny(buildAcquireAny(4, "a", "b"))
+		m.releaseLock(buildRelease(group[0]))
+		m.requireQueue("b", "b/3:granted")
+		m.requireQueue("a", "a/4:granted")
+	}
+}
+
+func TestNameOfStoredSetCannotBecomeAQueue(t *testing.T) {
+	const mismatch = coordinationpb.Failure_REASON_DEFINITION_MISMATCH
+	m := newLockMachine(t)
+	first := m.acquireAny(buildAcquireAny(1, "a", "b"))
+	freeName := map[string]string{"a": "b", "b": "a"}[string(first.Holder.Name)]
+	m.requireFailure(buildSubmit(freeName, "1"), mismatch)
+	m.requireFailure(buildClaim(freeName, 2), mismatch)
+	m.releaseLock(buildRelease(first.Contender))
+	m.submitItems(string(first.Contender.Name), 1)
+	m.requireFailure(buildAcquireAny(1, "a", "b"), mismatch)
+	m.submitItems(freeName, 1)
+	m.requireFailure(buildAcquireAny(1, freeName, "c"), mismatch)
+}

@@ -57,9 +57,9 @@ func (m *Machine) findDueWaiter(name []byte) *coord.Contender {
 	case first == nil && (m.locks.NameSets.IsEmpty() || !m.isUnused(name)):
 		return nil
 	case first == nil:
-		return m.findLongestAnyWaiter(name)
+		return m.findDueAnyWaiter(m.findLongestAnyWaiter(name))
 	case first.Set != nil:
-		return m.findDueSetWaiter(first.Set)
+		return m.findDueAnyWaiter(m.findSetWaiter(first.Set))
 	}
 	switch waiter := m.findFirstUnadmitted(first); {
 	case waiter == nil || waiter.State != kv.ContenderWaiting || waiter.Form == coord.FormWorker:

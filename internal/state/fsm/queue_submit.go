@@ -79,6 +79,11 @@ func (m *Machine) checkQueueDefinition(name []byte) error {
 	if first := m.findFirstContender(name); first != nil && first.Form != coord.FormWorker {
 		return newMismatchError("the name %.256q is in use as a lock or semaphore, expected a work queue", name)
 	}
+	for _, entry := range m.locks.NameSets.ListByName(name) {
+		if m.isStoredSet(entry.Set) {
+			return newMismatchError("the name %.256q is in a name set of AcquireAny, expected a work queue", name)
+		}
+	}
 	return nil
 }
 
