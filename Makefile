@@ -91,7 +91,7 @@ test-python-newest: build bin/python bin/etcd bin/etcdctl
 test-python-oldest: build bin/etcd bin/etcdctl
 	cd python && PYTHONPATH=src /usr/bin/python3 -m pytest --quiet --ignore tests/test_install.py
 
-PYTHON_SOURCES := --config pyproject.toml . ../test/fault/testdata
+PYTHON_SOURCES := --config pyproject.toml . ../test/fault/testdata ../examples
 lint-python: bin/python python-proto
 	git diff --exit-code 'python/src/quorate/*_pb2.*'
 	cd python && export PATH=$(CURDIR)/bin/python/bin && ruff check $(PYTHON_SOURCES) && ruff format --check $(PYTHON_SOURCES) && mypy

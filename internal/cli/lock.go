@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"os/signal"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,34 +15,32 @@ import (
 
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "lock NAME -- COMMAND [ARGUMENT...]",
+		Use:   "lock NAME... -- COMMAND [ARGUMENT...]",
 		Short: "Run a command while holding a lock",
-		Long: "Wait for the lock NAME, run COMMAND, release the lock and exit with COMMAND's exit code.\n\n" +
+		Long: "Wait for the lock NAME, run COMMAND, release the lock and exit with COMMAND's exit code.\n" +
+			"Several names are taken at once, or one of them with --any.\n\n" +
 			"COMMAND gets QUORATE_FENCING_TOKEN, QUORATE_LOCK_KEY and QUORATE_LOCK_LEASE, so a `quorate put`\n" +
 			"or `quorate del` inside it writes only while the lock is held. If the lease cannot be renewed,\n" +
 			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n" +
 			"With --suspend they get SIGSTOP at 70% instead, and SIGCONT if the lock is confirmed, else SIGKILL.\n\n" +
 			"With --break and no COMMAND, tell the holder with that fencing token to stop. The next holder starts\n" +
 			"when it has released the lock, or one TTL later. The replica logs it.",
-		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock jobs/nightly --break 412",
+		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock licences --capacity 50 --weight 2 -- ./render.sh\n" +
+			"  quorate lock jobs/nightly --break 412",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("break") {
 				return cobra.ExactArgs(1)(command, arguments)
 			}
-			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
+			if nameCount := command.ArgsLenAtDash(); nameCount < 1 || nameCount == len(arguments) {
 				return errors.New("expected `quorate lock NAME -- COMMAND [ARGUMENT...]`")
 			}
 			return nil
 		},
 	}
 	options := addHolderFlags(command)
-	options.addSuspensionFlags(command)
+	program := options.addGuardFlags(command)
+	resources := addResourceFlags(command)
 	breakRequest := addBreakFlags(command)
-	var program supervisor.Command
-	command.Flags().BoolVar(&program.ReleasesAtExit, "release-at-exit", false,
-		"if this command is killed, let the host proxy release the lock as soon as its guard has exited, instead of after the TTL")
-	command.Flags().BoolVar(&program.HasPIDNamespace, "pid-namespace", false,
-		"run COMMAND in a PID namespace, so that the kernel ends all its processes even if this command and its guard are killed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
 			return options.breakLock(command, arguments[0], breakRequest)
@@ -52,15 +48,27 @@ func newLockCommand() *cobra.Command {
 		if breakRequest.Immediately || breakRequest.Force {
 			return errors.New("--now and --force need --break")
 		}
-		if program.ReleasesAtExit && !strings.Contains(options.endpoints, "unix:") {
-			return fmt.Errorf("--release-at-exit needs the Unix socket of a host proxy, but --endpoints is %q", options.endpoints)
+		if err := resources.checkFlags(command); err != nil {
+			return err
 		}
-		if _, err := exec.LookPath(arguments[1]); err != nil {
-			return reportFailure(command, exitCommandNotFound, "%v", err)
+		names := arguments[:command.ArgsLenAtDash()]
+		if err := options.prepareProgram(command, program, arguments[len(names):]); err != nil {
+			return err
 		}
-		program.Arguments = arguments[1:]
-		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
-			return options.runUnderGuard(command, holder, program)
+		acquire := func(store *client.Client, ctx context.Context, _ string) (*client.Lock, error) {
+			return resources.acquireNames(ctx, store, names)
+		}
+		return options.runAsHolder(command, names[0], acquire, func(holder *client.Lock) error {
+			err := options.runUnderGuard(command, holder, *program)
+			if resources.transfers && holder.Context().Err() == nil {
+				// A signal is the usual reason for a transfer.
+				ctx, cancel := options.newRequestContext(context.WithoutCancel(command.Context()))
+				defer cancel()
+				if err := transferLock(ctx, holder, names[0]); err != nil {
+					fmt.Fprintln(command.ErrOrStderr(), "quorate: the lock was not transferred:", options.explainError(err))
+				}
+			}
+			return err
 		})
 	}
 	return command
@@ -72,8 +80,9 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
 	context.AfterFunc(ctx, stopSignals)
+	var environment []string
 	err := o.runWhileHeld(ctx, holder, func(ctx context.Context) (err error) {
-		program.Environment, err = buildHolderEnvironment(ctx, holder)
+		environment, err = buildHolderEnvironment(ctx, holder)
 		return err
 	})
 	if err != nil && holder.Context().Err() != nil {
@@ -81,6 +90,7 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	} else if err != nil {
 		return fmt.Errorf("command not started: %w", err)
 	}
+	program.Environment = append(environment, program.Environment...)
 	program.IsSuspendable = o.isSuspendable
 	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), program)
 	if err != nil {

@@ -45,10 +45,13 @@ func buildHolderEnvironment(ctx context.Context, holder *client.Lock) ([]string,
 	if err != nil {
 		return nil, err
 	}
-	fences = append(fences, fence{Key: []byte(holder.Key), Token: holder.Token, ClusterID: response.Header.ClusterId})
+	for _, key := range holder.Keys {
+		fences = append(fences, fence{Key: []byte(key), Token: holder.Token, ClusterID: response.Header.ClusterId})
+	}
 	encodedFences, err := json.Marshal(fences)
 	return append(os.Environ(),
 		environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
+		environmentPrefix+"LOCK_NAME="+holder.Name,
 		environmentPrefix+"LOCK_KEY="+holder.Key,
 		environmentPrefix+"LOCK_LEASE="+formatLease(int64(holder.GetLease())),
 		fencesVariable+"="+string(encodedFences)), err

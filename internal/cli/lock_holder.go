@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,15 +14,28 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
+	"quorate/internal/supervisor"
 )
 
 const retryInterval = 100 * time.Millisecond
 
-// holderOptions holds the flags that lock and elect share.
-type holderOptions struct {
+// waitOptions holds the flags of a command that waits for other clients.
+type waitOptions struct {
 	*connectionOptions
-	ttl         time.Duration
 	waitTimeout time.Duration
+	// ttl is also the interval of outage reports.
+	ttl time.Duration
+}
+
+func addWaitFlags(command *cobra.Command) *waitOptions {
+	options := &waitOptions{connectionOptions: addConnectionFlags(command), ttl: client.DefaultTTL}
+	command.Flags().DurationVar(&options.waitTimeout, "wait-timeout", 0, "exit with code 75 after waiting this long (default: no limit)")
+	return options
+}
+
+// holderOptions holds the flags that lock, elect and `queue work` share.
+type holderOptions struct {
+	*waitOptions
 	// hasExternalWork means that the protected work stops only after this process has exited.
 	hasExternalWork   bool
 	isSuspendable     bool
@@ -28,26 +43,31 @@ type holderOptions struct {
 }
 
 func addHolderFlags(command *cobra.Command) *holderOptions {
-	options := &holderOptions{connectionOptions: addConnectionFlags(command)}
+	options := &holderOptions{waitOptions: addWaitFlags(command)}
 	command.Flags().DurationVar(&options.ttl, "ttl", client.DefaultTTL, "TTL of the lease: the time until a dead holder is replaced")
-	command.Flags().DurationVar(&options.waitTimeout, "wait-timeout", 0, "exit with code 75 after waiting this long (default: no limit)")
 	return options
 }
 
 // acquireFunc has the signature of (*client.Client).Lock.
 type acquireFunc func(locks *client.Client, ctx context.Context, name string) (*client.Lock, error)
 
-// runAsHolder acquires the lock name, calls run, and releases the lock. Renewals continue after a signal, until run returns.
-func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire acquireFunc, run func(*client.Lock) error) error {
+func (o *holderOptions) openHolderClient() (*client.Client, error) {
 	if err := cmp.Or(checkTTL(o.ttl), o.checkSuspensionFlags()); err != nil {
-		return err
+		return nil, err
 	}
 	if err := o.prepareConnection(); err != nil {
-		return err
+		return nil, err
 	}
 	config := o.buildLibraryConfig(o.ttl)
 	config.SuspensionTimeout = o.suspensionTimeout
-	locks, err := client.New(config)
+	return client.New(config)
+}
+
+// runAsHolder acquires the lock name, calls run, and releases the lock. Renewals continue after a signal, until run returns.
+func (o *holderOptions) runAsHolder(
+	command *cobra.Command, name string, acquire acquireFunc, run func(*client.Lock) error,
+) error {
+	locks, err := o.openHolderClient()
 	if err != nil {
 		return err
 	}
@@ -63,7 +83,24 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 			fmt.Fprintln(command.ErrOrStderr(), "quorate:", err)
 		}
 	}()
-	// An acquisition retries for ever, so a read reports a wrong endpoint first.
+	err = o.waitForName(command, locks, name, "was not acquired", func(ctx context.Context) (err error) {
+		lock, err = acquire(locks, ctx, name)
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("acquire %q: %w", name, err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return run(lock)
+}
+
+// waitForName calls wait within --wait-timeout. timeoutText follows name in the report of a timeout.
+func (o *waitOptions) waitForName(
+	command *cobra.Command, locks *client.Client, name, timeoutText string, wait func(context.Context) error,
+) error {
+	// A wait retries for ever, so a read reports a wrong endpoint first.
 	requestCtx, cancel := o.newRequestContext(command.Context())
 	defer cancel()
 	if _, err := locks.Get(requestCtx, name+"/"); err != nil {
@@ -75,24 +112,23 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 		defer cancel()
 	}
 	stopReports := o.startOutageReports(command, locks, name)
-	lock, err = acquire(locks, waitCtx, name)
+	err := wait(waitCtx)
 	stopReports()
 	switch {
-	case err == nil:
-		return run(lock)
 	case errors.Is(err, context.DeadlineExceeded) && err.Error() != context.DeadlineExceeded.Error():
 		// More than the bare timeout means that a request was refused or unanswered.
-		return reportFailure(command, exitLockTimeout, "%q was not acquired within %v: %v", name, o.waitTimeout, err)
+		return reportFailure(command, exitLockTimeout, "%q %s within %v: %v", name, timeoutText, o.waitTimeout, err)
 	case errors.Is(err, context.DeadlineExceeded):
-		return reportFailure(command, exitLockTimeout, "%q was not acquired within %v: `quorate locks` shows its holder", name, o.waitTimeout)
+		return reportFailure(command, exitLockTimeout, "%q %s within %v: `quorate locks` shows its holder",
+			name, timeoutText, o.waitTimeout)
 	default:
-		return fmt.Errorf("acquire %q: %w", name, err)
+		return err
 	}
 }
 
 // startOutageReports prints each reason why the cluster does not answer once per outage, because an acquisition
 // retries without returning it. It adds one read per TTL to the five renewals.
-func (o *holderOptions) startOutageReports(command *cobra.Command, locks *client.Client, name string) (stop func()) {
+func (o *waitOptions) startOutageReports(command *cobra.Command, locks *client.Client, name string) (stop func()) {
 	ctx, cancel := context.WithCancel(command.Context())
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
@@ -158,12 +194,30 @@ func (o *holderOptions) runWhileHeld(ctx context.Context, holder *client.Lock, s
 	return nil
 }
 
-// addSuspensionFlags is for a command that calls runUnderGuard.
-func (o *holderOptions) addSuspensionFlags(command *cobra.Command) {
+// addGuardFlags is for a command that calls prepareProgram and runUnderGuard.
+func (o *holderOptions) addGuardFlags(command *cobra.Command) *supervisor.Command {
+	program := &supervisor.Command{}
+	command.Flags().BoolVar(&program.ReleasesAtExit, "release-at-exit", false,
+		"if this command is killed, let the host proxy release the lock as soon as its guard has exited, instead of after the TTL")
+	command.Flags().BoolVar(&program.HasPIDNamespace, "pid-namespace", false,
+		"run COMMAND in a PID namespace, so that the kernel ends all its processes even if this command and its guard are killed")
 	command.Flags().BoolVar(&o.isSuspendable, "suspend", false,
 		"stop COMMAND while the lock is in doubt, and continue it when the cluster confirms the lock")
 	command.Flags().DurationVar(&o.suspensionTimeout, "suspend-timeout", 0,
 		"with --suspend, kill COMMAND once it has been stopped for this long (default: no limit)")
+	return program
+}
+
+// prepareProgram gives program its command line, and finds the errors that would otherwise follow the wait.
+func (o *holderOptions) prepareProgram(command *cobra.Command, program *supervisor.Command, arguments []string) error {
+	if program.ReleasesAtExit && !strings.Contains(o.endpoints, "unix:") {
+		return fmt.Errorf("--release-at-exit needs the Unix socket of a host proxy, but --endpoints is %q", o.endpoints)
+	}
+	if _, err := exec.LookPath(arguments[0]); err != nil {
+		return reportFailure(command, exitCommandNotFound, "%v", err)
+	}
+	program.Arguments = arguments
+	return nil
 }
 
 func (o *holderOptions) checkSuspensionFlags() error {

@@ -15,23 +15,31 @@ import (
 )
 
 type lockJSON struct {
-	Name                string         `json:"name"`
-	IsQueued            bool           `json:"queued"`
-	FencingToken        int64          `json:"fencing_token"`
-	RemainingTTLSeconds int64          `json:"remaining_ttl_seconds"`
-	Holder              *keyValueJSON  `json:"holder"`
-	Waiters             []keyValueJSON `json:"waiters"`
-	IsBroken            bool           `json:"broken"`
-	HasTwoHolders       bool           `json:"held_in_both_forms"`
+	Name                string          `json:"name"`
+	Kind                lock.Kind       `json:"kind"`
+	IsQueued            bool            `json:"queued"`
+	FencingToken        int64           `json:"fencing_token"`
+	RemainingTTLSeconds int64           `json:"remaining_ttl_seconds"`
+	Holder              *contenderJSON  `json:"holder"`
+	Holders             []contenderJSON `json:"holders"`
+	Waiters             []contenderJSON `json:"waiters"`
+	IsBroken            bool            `json:"broken"`
+	HasTwoHolders       bool            `json:"held_in_both_forms"`
+	Capacity            int64           `json:"capacity,omitempty"`
+	WaitingItemCount    int64           `json:"waiting_items,omitempty"`
 }
 
-// lockListing is the locks under a prefix at one revision.
-type lockListing lock.Listing
+// contenderJSON has the contender's owner as its value.
+type contenderJSON struct {
+	keyValueJSON
+	Weight int64    `json:"weight,omitempty"`
+	Notes  []string `json:"notes,omitempty"`
+}
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "locks [PREFIX]",
-		Short: "List held locks with their owners, fencing tokens, remaining TTLs and waiters",
+		Short: "List locks, semaphores and work queues with their holders and waiters",
 		Long: "List held locks with their owners, fencing tokens, remaining TTLs and waiters.\n" +
 			"A key with a lease that is not in a lock's queue is listed as kind \"key\", the form of a try-lock.",
 		Args: requireArguments(0, 1),
@@ -47,71 +55,81 @@ func newLocksCommand() *cobra.Command {
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
 			listing, err := lock.ListLocks(ctx, store.GetConnection(), prefix)
+			if err == nil {
+				err = listing.AddQueueDepths(ctx, store.GetConnection(), prefix)
+			}
 			if err != nil {
 				return err
 			}
 			if options.isJSON {
-				return printJSON(command.OutOrStdout(), lockListing(listing).convertToJSON())
+				return printJSON(command.OutOrStdout(), convertListing(&listing))
 			}
-			return lockListing(listing).printTable(command.OutOrStdout())
+			return printListing(command.OutOrStdout(), &listing)
 		})
 	}
 	return command
 }
 
-func (l lockListing) convertToJSON() []lockJSON {
-	converted := make([]lockJSON, len(l.States))
-	for index, state := range l.States {
+func convertListing(listing *lock.Listing) []lockJSON {
+	converted := make([]lockJSON, len(listing.States))
+	for index, state := range listing.States {
 		converted[index] = lockJSON{
 			Name:                quoteUnprintable(state.Name),
+			Kind:                state.Kind,
 			IsQueued:            state.IsQueued,
 			FencingToken:        state.Holder.GetCreateRevision(),
-			RemainingTTLSeconds: l.RemainingSeconds[state.Holder.GetLease()],
-			Waiters:             []keyValueJSON{},
+			RemainingTTLSeconds: listing.RemainingSeconds[state.Holder.GetLease()],
+			Holders:             convertContenders(listing, &state, state.Holders),
+			Waiters:             convertContenders(listing, &state, state.Waiters),
 			IsBroken:            state.IsBroken(),
 			HasTwoHolders:       state.HasTwoHolders,
+			Capacity:            state.Capacity,
+			WaitingItemCount:    state.WaitingItemCount,
 		}
 		if state.Holder != nil {
-			converted[index].Holder = new(convertKeyValue(state.Holder, true))
-		}
-		for _, waiter := range state.Waiters {
-			converted[index].Waiters = append(converted[index].Waiters, convertKeyValue(waiter, true))
+			converted[index].Holder = &converted[index].Holders[0]
 		}
 	}
 	return converted
 }
 
-func (l lockListing) printTable(output io.Writer) error {
+func convertContenders(listing *lock.Listing, state *lock.State, keys []*mvccpb.KeyValue) []contenderJSON {
+	converted := make([]contenderJSON, len(keys))
+	for index, key := range keys {
+		owner, notes := listing.DescribeContender(state, key)
+		converted[index] = contenderJSON{convertKeyValue(key, false), listing.GetWeight(key), notes}
+		converted[index].Value, converted[index].ValueBase64 = selectEncoding(owner)
+	}
+	return converted
+}
+
+func printListing(output io.Writer, listing *lock.Listing) error {
 	buffered := bufio.NewWriter(output)
 	table := newTableWriter(buffered)
 	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tTTL\tOWNER")
-	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue, notes []string) {
+	printRow := func(state *lock.State, kind lock.Kind, waiterCount string, key *mvccpb.KeyValue) {
 		lease, ttl := "-", "-"
 		if key.Lease != 0 {
 			lease = formatLease(key.Lease)
-			ttl = fmt.Sprintf("%ds", l.RemainingSeconds[key.Lease])
+			ttl = fmt.Sprintf("%ds", listing.RemainingSeconds[key.Lease])
 		}
+		owner, notes := listing.DescribeContender(state, key)
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%.60s",
-			quoteUnprintable(name), kind, key.CreateRevision, lease, waiterCount, ttl, quoteUnprintable(key.Value))
+			quoteUnprintable(state.Name), kind, key.CreateRevision, lease, waiterCount, ttl, quoteUnprintable(owner))
 		for _, note := range notes {
 			fmt.Fprintf(table, " [%s]", note)
 		}
 		fmt.Fprintln(table)
 	}
-	for _, state := range l.States {
-		kind := "key"
-		if state.IsQueued {
-			kind = "queue"
+	for _, state := range listing.States {
+		if state.Kind == lock.KindJobs {
+			fmt.Fprintf(table, "%s\titems\t-\t-\t-\t-\t[%d waiting]\n", quoteUnprintable(state.Name), state.WaitingItemCount)
 		}
-		if state.Holder != nil {
-			printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder, state.ListNotes())
+		for _, holder := range state.Holders {
+			printRow(&state, state.Kind, strconv.Itoa(len(state.Waiters)), holder)
 		}
 		for _, waiter := range state.Waiters {
-			var notes []string
-			if waiter.Lease == 0 {
-				notes = []string{lock.NoLeaseNote}
-			}
-			printRow(state.Name, "waiter", "-", waiter, notes)
+			printRow(&state, "waiter", "-", waiter)
 		}
 	}
 	return cmp.Or(table.Flush(), buffered.Flush())

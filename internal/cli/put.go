@@ -43,18 +43,27 @@ func newPutCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, value := arguments[0], arguments[1]
 		if value == "-" {
-			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), wire.MaxRequestBytes+1))
-			if err != nil {
-				return fmt.Errorf("read the value from the standard input: %w", err)
+			var err error
+			if value, err = readStandardValue(command); err != nil {
+				return err
 			}
-			if len(input) > wire.MaxRequestBytes {
-				return fmt.Errorf("the value on the standard input exceeds the request limit of %s", formatBytes(wire.MaxRequestBytes))
-			}
-			value = string(input)
 		}
 		return options.runWithLibraryClient(command, func(store *client.Client) error { return options.runPut(command, store, key, value) })
 	}
 	return command
+}
+
+// readStandardValue returns the standard input, for the argument -.
+func readStandardValue(command *cobra.Command) (string, error) {
+	input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), wire.MaxRequestBytes+1))
+	if err != nil {
+		return "", fmt.Errorf("read the value from the standard input: %w", err)
+	}
+	if len(input) > wire.MaxRequestBytes {
+		return "", fmt.Errorf("the value on the standard input exceeds the request limit of %s",
+			formatBytes(wire.MaxRequestBytes))
+	}
+	return string(input), nil
 }
 
 func (o *putOptions) runPut(command *cobra.Command, store *client.Client, key, value string) error {

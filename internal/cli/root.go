@@ -73,7 +73,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Read and write data:",
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newUndoCommand(), newWatchCommand(),
-		newLockCommand(), newLocksCommand(), newElectCommand(),
+		newLockCommand(), newLocksCommand(), newElectCommand(), newQueueCommand(), newBarrierCommand(), newAddCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newQuotaCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),

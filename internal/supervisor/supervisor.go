@@ -60,6 +60,8 @@ type Supervisor struct {
 // Command describes the program that runs under a lock.
 type Command struct {
 	Arguments, Environment []string
+	// Input and Output replace the standard input and output, unless they are nil.
+	Input, Output *os.File
 	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
 	// other process and, unless it is root, cannot use sudo. Turn it on for a command that needs neither (journal/lock-descendants.md).
 	HasPIDNamespace bool
@@ -75,7 +77,8 @@ type Command struct {
 
 // Start starts command as the child of a guard process. config lets either process renew the lease of holder.
 func Start(holder *client.Lock, config client.Config, command Command) (*Supervisor, error) {
-	s := &Supervisor{holder: holder, job: openJobControl(), earlierChildIDs: processtree.ListChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
+	input := cmp.Or(command.Input, os.Stdin)
+	s := &Supervisor{holder: holder, job: openJobControl(input), earlierChildIDs: processtree.ListChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
 	s.schedule.IsSuspendable = command.IsSuspendable
 	s.stopLimiter.Interval = s.schedule.GracePeriod / 2
@@ -102,7 +105,7 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 	guard := &exec.Cmd{
 		// An upgrade may have replaced the file of os.Executable.
 		Path: "/proc/self/exe", Args: append(arguments, command.Arguments...),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Env: command.Environment,
+		Stdin: input, Stdout: cmp.Or(command.Output, os.Stdout), Stderr: os.Stderr, Env: command.Environment,
 		// A shell stops or kills the whole group of a job.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
@@ -133,7 +136,8 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 // WaitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
 func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
 	defer s.schedulePipe.Close()
-	defer s.job.reclaimTerminal()
+	defer s.reportPipe.Close()
+	defer s.job.closeTerminal()
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	hasGuardEnded, isFinished := false, false

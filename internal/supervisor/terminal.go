@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"os"
 	"os/signal"
 	"syscall"
 
@@ -18,11 +19,11 @@ type jobControl struct {
 	stoppedGroupID int
 }
 
-// openJobControl lends the terminal from the start only if it is the standard input. Otherwise
+// openJobControl lends the terminal from the start only if it is the command's input. Otherwise
 // this may be a background command of a script, and the command gets the terminal when it needs it.
-func openJobControl() *jobControl {
+func openJobControl(input *os.File) *jobControl {
 	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	return &jobControl{terminal: terminal, isLent: isInForeground(syscall.Stdin)}
+	return &jobControl{terminal: terminal, isLent: input == os.Stdin && isInForeground(syscall.Stdin)}
 }
 
 func isInForeground(terminal int) bool {
@@ -63,4 +64,9 @@ func (j *jobControl) reclaimTerminal() {
 		_ = unix.IoctlSetPointerInt(j.terminal, unix.TIOCSPGRP, syscall.Getpgrp())
 		j.isLent = false
 	}
+}
+
+func (j *jobControl) closeTerminal() {
+	j.reclaimTerminal()
+	_ = unix.Close(j.terminal)
 }

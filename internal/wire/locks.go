@@ -25,6 +25,10 @@ const (
 	WithdrawKeyMethod = "/quorate.v1.Locks/Withdraw"
 )
 
+// ContenderField holds a coordinationpb.Contender with the key, token, form and share of a listed key that is not
+// the contender of a plain lock.
+const ContenderField = 14
+
 // RemainingTTLField holds a lease's ID and remaining seconds, encoded like a LeaseGrantRequest.
 const RemainingTTLField = 15
 

@@ -14,6 +14,10 @@ func TestNodeEtcd3(t *testing.T) {
 	requireSuccess(t, "node", append([]string{"testdata/node/etcd3_test.js"}, startCluster(t).GetEndpoints()...)...)
 }
 
+func TestNodeUsesCoordinationThroughGeneratedStubs(t *testing.T) {
+	requireSuccess(t, "node", "testdata/node/coordination_test.js", startCluster(t).GetEndpoints()[0])
+}
+
 func TestPythonLibraries(t *testing.T) {
 	c := startCluster(t)
 	follower := c.ListReplicasExcept(c.WaitForLeader())[0]

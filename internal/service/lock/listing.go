@@ -31,27 +31,16 @@ type State struct {
 	Waiters []*mvccpb.KeyValue
 	// HasTwoHolders is true for both States of a name that a queued lock and a try-lock hold at once.
 	HasTwoHolders bool
+
+	Kind Kind
+	// Holders starts with Holder. A semaphore, a shared lock or a work queue can have more.
+	Holders []*mvccpb.KeyValue
+	// Capacity is that of KindSemaphore, and WaitingItemCount that of KindJobs after Listing.AddQueueDepths.
+	Capacity, WaitingItemCount int64
 }
 
 // IsBroken reports whether Break has marked the holder, which must release the lock.
 func (s *State) IsBroken() bool { return layout.GetState(s.Holder) == kv.ContenderBroken }
-
-// ListNotes returns what an operator should know about the holder.
-func (s *State) ListNotes() (notes []string) {
-	if s.IsBroken() {
-		notes = append(notes, "broken")
-	}
-	if s.Holder != nil && s.Holder.Lease == 0 {
-		notes = append(notes, NoLeaseNote)
-	}
-	if s.HasTwoHolders {
-		notes = append(notes, "held in both forms")
-	}
-	return notes
-}
-
-// NoLeaseNote describes a contender that a put has detached from its lease.
-const NoLeaseNote = "no lease: stays until its key is deleted"
 
 // Listing is a set of locks at one revision.
 type Listing struct {
@@ -59,6 +48,7 @@ type Listing struct {
 	States []State
 	// RemainingSeconds has the remaining TTL of each lease.
 	RemainingSeconds map[int64]int64
+	descriptions     descriptions
 }
 
 // ListLocks returns the locks that have a key with prefix.
@@ -84,11 +74,19 @@ func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string
 	if err != nil || (queueErr != nil && slices.ContainsFunc(response.Kvs, layout.Name(name).IsContender)) {
 		return Listing{}, cmp.Or(err, queueErr)
 	}
+	listing := Listing{States: groupKeys(response.Kvs)}
+	extensions := response.ProtoReflect().GetUnknown()
+	if listing.descriptions, err = decodeDescriptions(extensions); err != nil {
+		return Listing{}, err
+	}
+	for index := range listing.States {
+		listing.descriptions.classifyState(&listing.States[index])
+	}
 	hasPrefix := func(keyValue *mvccpb.KeyValue) bool { return bytes.HasPrefix(keyValue.GetKey(), []byte(prefix)) }
-	listing := Listing{States: slices.DeleteFunc(groupKeys(response.Kvs), func(state State) bool {
-		return !hasPrefix(state.Holder) && !slices.ContainsFunc(state.Waiters, hasPrefix)
-	})}
-	listing.RemainingSeconds, err = wire.DecodeRemainingTTLs(response.ProtoReflect().GetUnknown())
+	listing.States = slices.DeleteFunc(listing.States, func(state State) bool {
+		return !slices.ContainsFunc(state.Holders, hasPrefix) && !slices.ContainsFunc(state.Waiters, hasPrefix)
+	})
+	listing.RemainingSeconds, err = wire.DecodeRemainingTTLs(extensions)
 	return listing, err
 }
 

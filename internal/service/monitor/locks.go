@@ -32,26 +32,54 @@ type lockRow struct {
 	// ID is a digest of the whole name.
 	ID           string         `json:"id"`
 	Name         string         `json:"name"`
-	IsQueued     bool           `json:"isQueued"`
+	Kind         lock.Kind      `json:"kind"`
 	FencingToken int64          `json:"fencingToken,string"`
 	Holder       *contenderRow  `json:"holder"`
 	WaiterCount  int            `json:"waiterCount"`
 	Waiters      []contenderRow `json:"waiters"`
-	Notes        []string       `json:"notes"`
+	// OtherHolders follow Holder.
+	OtherHolders     []contenderRow `json:"otherHolders"`
+	OtherHolderCount int            `json:"otherHolderCount"`
+	WaitingItemCount int64          `json:"waitingItemCount"`
 }
 
 type contenderRow struct {
-	Lease string `json:"lease"`
-	Value string `json:"value"`
+	Lease string   `json:"lease"`
+	Value string   `json:"value"`
+	Token int64    `json:"token,string"`
+	Notes []string `json:"notes"`
 }
 
-func convertContender(keyValue *mvccpb.KeyValue) contenderRow {
-	row := contenderRow{Lease: "none", Value: formatText(keyValue.Value)}
-	if keyValue.Lease != 0 {
-		row.Lease = strconv.FormatInt(keyValue.Lease, 16)
+func convertContenders(listing *lock.Listing, state *lock.State, keys []*mvccpb.KeyValue) []contenderRow {
+	rows := make([]contenderRow, len(keys))
+	for index, key := range keys {
+		owner, notes := listing.DescribeContender(state, key)
+		rows[index] = contenderRow{Lease: "none", Value: formatText(owner), Token: key.CreateRevision, Notes: notes}
+		if key.Lease != 0 {
+			rows[index].Lease = strconv.FormatInt(key.Lease, 16)
+		}
+	}
+	return rows
+}
+
+// convertState names at most maxNamedCount waiters, and as many further holders.
+func convertState(listing *lock.Listing, state *lock.State, maxNamedCount int) lockRow {
+	row := lockRow{
+		ID: formatLockID(state), Name: formatText(state.Name), Kind: state.Kind,
+		FencingToken: state.Holder.GetCreateRevision(), WaiterCount: len(state.Waiters),
+		Waiters:      convertContenders(listing, state, state.Waiters[:min(len(state.Waiters), maxNamedCount)]),
+		OtherHolders: []contenderRow{}, WaitingItemCount: state.WaitingItemCount,
+	}
+	if state.Holder != nil {
+		row.OtherHolderCount = len(state.Holders) - 1
+		holders := convertContenders(listing, state, state.Holders[:1+min(row.OtherHolderCount, maxNamedCount)])
+		row.Holder = &holders[0]
+		row.OtherHolders = holders[1:]
 	}
 	return row
 }
+
+func formatLockID(state *lock.State) string { return strconv.FormatUint(xxh3.Hash(state.Name), 16) }
 
 // serveLocks makes a linearizable read with the caller's credentials, so both the permission and the locks are current.
 func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) {
@@ -63,6 +91,9 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 	err := m.Backend.Access.CheckRootAccess(info)
 	if err == nil {
 		listing, err = lock.ListLocks(ctx, m.LocalConn, prefix)
+	}
+	if err == nil {
+		err = listing.AddQueueDepths(ctx, m.LocalConn, prefix)
 	}
 	if err != nil {
 		writeError(writer, err)
@@ -76,25 +107,16 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 		if isExactMatch(state) {
 			return math.MaxInt
 		}
-		return len(state.Waiters)
+		return len(state.Waiters) + int(state.WaitingItemCount)
 	}
 	slices.SortStableFunc(states, func(left, right lock.State) int { return getRank(right) - getRank(left) })
 	result := uiLocks{LockCount: len(states), Locks: []lockRow{}}
 	for _, state := range states[:min(len(states), maxTableRowCount)] {
-		row := lockRow{
-			ID: strconv.FormatUint(xxh3.Hash(state.Name), 16), Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.GetCreateRevision(),
-			WaiterCount: len(state.Waiters), Waiters: []contenderRow{}, Notes: state.ListNotes(),
+		maxNamedCount := maxNamedWaiterCount
+		if formatLockID(&state) == expandedID || isExactMatch(state) {
+			maxNamedCount = math.MaxInt
 		}
-		if state.Holder != nil {
-			row.Holder = new(convertContender(state.Holder))
-		}
-		if row.ID != expandedID && !isExactMatch(state) {
-			state.Waiters = state.Waiters[:min(len(state.Waiters), maxNamedWaiterCount)]
-		}
-		for _, waiter := range state.Waiters {
-			row.Waiters = append(row.Waiters, convertContender(waiter))
-		}
-		result.Locks = append(result.Locks, row)
+		result.Locks = append(result.Locks, convertState(&listing, &state, maxNamedCount))
 	}
 	gateway.WriteJSON(writer, http.StatusOK, result)
 }

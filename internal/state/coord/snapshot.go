@@ -31,8 +31,11 @@ type Snapshot struct {
 // TakeSnapshot copies one pointer per contender. The store must have no pending deletion.
 func (t *Table) TakeSnapshot() *Snapshot {
 	groups := Groups{members: t.Groups.members.Clone(), unswept: slices.Clone(t.Groups.unswept)}
-	return &Snapshot{slices.Clone(t.granted), t.Backlog.names, t.RangeLossRevision, t.NameSets.ListAll(), groups}
+	return &Snapshot{t.ListGranted(), t.Backlog.names, t.RangeLossRevision, t.NameSets.ListAll(), groups}
 }
+
+// ListGranted returns the contenders that apply grants, in no particular order.
+func (t *Table) ListGranted() []*Contender { return slices.Clone(t.granted) }
 
 // GetHash returns a hash of the backlog, the groups and RangeLossRevision, which is 0 without them. It omits the
 // contenders, which differ between replicas during a range delete: the caller hashes each Origin when it is set.

@@ -18,6 +18,8 @@ import (
 
 // leaseReading is the result of a lease query before it is encoded. The second pass of a streamed response reuses it.
 type leaseReading struct {
+	// granted holds the contenders that apply grants.
+	granted []*coord.Contender
 	logTime time.Duration
 	records []lease.Record
 	keys    [][]byte
@@ -103,7 +105,7 @@ func (e *executor) visitReadableKeys(view *mvcc.View, keyIDs []mvcc.KeyID, visit
 func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 	const leasesField, idField = 2, 1
 	e := &q.executor
-	view, snapshot, err := q.beginLeaseScan(options)
+	view, snapshot, err := q.beginLeaseScan(options, false)
 	if err != nil || !e.reserveMemory(0) {
 		return e.finishRead(err)
 	}
@@ -133,7 +135,7 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 // only keys that have a lease, and contenders. It may wait for the command that is being applied.
 func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
-	view, snapshot, err := q.beginLeaseScan(options)
+	view, snapshot, err := q.beginLeaseScan(options, true)
 	if err == nil && !e.access.CanRead(request.Key, request.End) {
 		err = rpctypes.ErrGRPCPermissionDenied
 	}
@@ -171,6 +173,7 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 			e.response = wire.AppendBytes(e.response, wire.RemainingTTLField, wire.AppendInt(remaining, wire.GrantIDField, record.ID))
 		}
 	}
+	q.appendDescriptions(request)
 	return e.finishRead(nil)
 }
 
@@ -202,10 +205,15 @@ func (q *Query) addPermanentContenders(view *mvcc.View, request *wire.RangeReque
 }
 
 // beginLeaseScan is beginLeaseRead for all leases. The snapshot is empty in a second pass.
-func (q *Query) beginLeaseScan(options *QueryOptions) (view *mvcc.View, snapshot *lease.Snapshot, err error) {
+func (q *Query) beginLeaseScan(
+	options *QueryOptions, includesContenders bool,
+) (view *mvcc.View, snapshot *lease.Snapshot, err error) {
 	snapshot, leaseCount := new(lease.Snapshot), 0
 	view, err = q.beginLeaseRead(options, func(current *lease.Table) {
 		snapshot, leaseCount = current.TakeSnapshot(), current.GetCount()
+		if includesContenders {
+			q.leases.granted = q.executor.machine.locks.ListGranted()
+		}
 	})
 	// Apply copies each page of the snapshot that it modifies.
 	q.executor.heldBytes = leaseCount * int(unsafe.Sizeof(lease.Record{})+unsafe.Sizeof(lease.Lease{}))

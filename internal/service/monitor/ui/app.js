@@ -137,10 +137,28 @@ async function refreshPage() {
   }
 }
 
-function createWaitersCell({ id, waiters, waiterCount }) {
-  const lines = waiters.map((waiter) => createElement('div', {}, waiter.value || `lease ${waiter.lease}`));
-  if (waiterCount > waiters.length) lines.push(createElement('button', { 'data-lock': id }, `Show all ${formatInteger(waiterCount)}`));
+function createContenderLine({ value, lease, notes }) {
+  return createElement('div', {}, [value || `lease ${lease}`, ...(notes ?? []).map((note) => `[${note}]`)].join(' '));
+}
+
+// createContendersCell has a button that expands the lock with id, if it has more than contenders.
+function createContendersCell(id, contenders, totalCount) {
+  const lines = contenders.map(createContenderLine);
+  if (totalCount > contenders.length) lines.push(createElement('button', { 'data-lock': id }, `Show all ${formatInteger(totalCount)}`));
   return createCell('code key', ...lines);
+}
+
+function createLockCells(lock) {
+  const holders = lock.holder ? [lock.holder, ...lock.otherHolders] : [];
+  const createLines = (getText) => holders.map((holder) => createElement('div', {}, getText(holder)));
+  return [
+    createCell('code key', lock.name),
+    createCell('', lock.kind === 'jobs' ? `jobs, ${formatInteger(lock.waitingItemCount)} waiting` : lock.kind),
+    createContendersCell(lock.id, holders, lock.holder ? 1 + lock.otherHolderCount : 0),
+    createCell('code', ...createLines((holder) => holder.lease)),
+    createCell('number', ...createLines((holder) => holder.token)),
+    createContendersCell(lock.id, lock.waiters, lock.waiterCount),
+  ];
 }
 
 function formatBytes(byteCount) {
@@ -176,14 +194,7 @@ async function refreshLocks() {
   if (getElement('dashboard').hidden) return;
   try {
     const result = await fetchJSON(`locks?prefix=${encodeURIComponent(getElement('lock-prefix').value)}&expand=${expandedLockID}`);
-    showChangingTable('locks', result.locks.map((lock) => [
-      createCell('code key', lock.name),
-      createCell('', [lock.isQueued ? 'queue' : 'key', ...lock.notes ?? []].join(', ')),
-      createCell('code key', lock.holder?.value ?? ''),
-      createCell('code', lock.holder?.lease ?? ''),
-      createCell('number', lock.holder ? lock.fencingToken : ''),
-      createWaitersCell(lock),
-    ]), result.lockCount);
+    showChangingTable('locks', result.locks.map(createLockCells), result.lockCount);
   } catch (error) {
     showTable('locks', []);
     showContent('locks-note', `The locks cannot be read: ${error.message}`);

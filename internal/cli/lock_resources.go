@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/client"
+)
+
+// successorSuffix follows a lock's name in the key by which `lock --adopt` tells `lock --transfer` its lease.
+const successorSuffix = "/successor"
+
+// resourceOptions holds the flags that say what `lock` takes, and from whom.
+type resourceOptions struct {
+	// resource lacks its name.
+	resource  client.Resource
+	takesAny  bool
+	adopts    bool
+	transfers bool
+}
+
+func addResourceFlags(command *cobra.Command) *resourceOptions {
+	options := &resourceOptions{}
+	flags := command.Flags()
+	flags.BoolVar(&options.resource.IsShared, "shared", false, "exclude only the holders without --shared")
+	flags.Int64Var(&options.resource.Capacity, "capacity", 0, "use each NAME as a semaphore with this many units")
+	flags.Int64Var(&options.resource.Weight, "weight", 0, "with --capacity, the units to take (default 1)")
+	flags.BoolVar(&options.takesAny, "any", false, "take the first NAME that is free, instead of all")
+	flags.BoolVar(&options.adopts, "adopt", false, "wait for a holder with --transfer, instead of in the queue")
+	flags.BoolVar(&options.transfers, "transfer", false,
+		"when COMMAND has ended, pass the lock and its token to a waiting `lock --adopt`, if there is one")
+	command.MarkFlagsMutuallyExclusive("shared", "capacity", "any", "adopt")
+	return options
+}
+
+func (o *resourceOptions) checkFlags(command *cobra.Command) error {
+	capacity := o.resource.Capacity
+	weight := o.resource.Weight
+	switch flags := command.Flags(); {
+	case flags.Changed("capacity") && capacity < 1:
+		return fmt.Errorf("--capacity is %d, expected at least 1", capacity)
+	case flags.Changed("weight") && capacity == 0:
+		return errors.New("--weight needs --capacity")
+	case flags.Changed("weight") && (weight < 1 || weight > capacity):
+		return fmt.Errorf("--weight is %d, expected 1 to the --capacity of %d", weight, capacity)
+	}
+	return nil
+}
+
+// acquireNames waits for names as the flags say.
+func (o *resourceOptions) acquireNames(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
+	if o.adopts {
+		return adoptLock(ctx, store, names[0])
+	}
+	if o.takesAny {
+		return store.LockAny(ctx, names...)
+	}
+	resources := make([]client.Resource, len(names))
+	for index, name := range names {
+		resources[index] = o.resource
+		resources[index].Name = name
+	}
+	return store.Acquire(ctx, resources...)
+}
+
+// adoptLock announces a lease as the successor of name, and waits for a transfer to it.
+func adoptLock(ctx context.Context, store *client.Client, name string) (*client.Lock, error) {
+	session, err := store.NewSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	key := name + successorSuffix
+	response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+		Then(clientv3.OpPut(key, "", clientv3.WithLease(session.GetLease()))).Commit()
+	if err != nil {
+		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, fmt.Errorf("the key %q exists, so another successor already waits", key)
+	}
+	return session.AdoptLock(ctx)
+}
+
+// transferLock passes holder to the successor of name, if there is one. The work of holder must have ended.
+func transferLock(ctx context.Context, holder *client.Lock, name string) error {
+	// The deletion gives the successor to one of several holders, and lets the next successor announce itself.
+	response, err := holder.Commit(ctx, clientv3.OpDelete(name+successorSuffix, clientv3.WithPrevKV()))
+	if err != nil {
+		return err
+	}
+	successors := response.Responses[0].GetResponseDeleteRange().GetPrevKvs()
+	if len(successors) == 0 {
+		return nil
+	}
+	return holder.Transfer(ctx, clientv3.LeaseID(successors[0].Lease))
+}
