@@ -100,7 +100,8 @@ func (c *Control) ConfirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 	return resolution.Identity, err
 }
 
-// ResolveCaller is ConfirmCaller with the user. A proxy's caller keeps the result until the auth state changes.
+// ResolveCaller is ConfirmCaller with the user. A proxy's caller and a certificate keep the result
+// until the auth state changes.
 func (c *Control) ResolveCaller(info rpc.CallInfo) (resolution auth.Resolution, err error) {
 	state := c.node.Machine.GetAuthState()
 	if err := c.CheckConnection(state, info); err != nil || !state.IsEnabled {
@@ -118,14 +119,29 @@ func (c *Control) ResolveCaller(info rpc.CallInfo) (resolution auth.Resolution, 
 			return resolution, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		resolution.Claims = claims
-	} else if resolution.Identity = getCertificateIdentity(info); resolution.Identity.Certificate != nil {
-		if err := resolution.Identity.Certificate.CheckValidity(false, clock.GetUnixSeconds()); err != nil {
-			return auth.Resolution{}, err
-		}
+	} else if identity := getCertificateIdentity(info); identity.Certificate != nil {
+		return resolveCertificate(state, identity)
 	}
 	resolution.StateVersion = state.Version
 	if resolution.User, err = state.ResolveUser(resolution.Identity); err == nil && isBatched {
 		caller.SetResolution(new(resolution))
+	}
+	return resolution, err
+}
+
+// resolveCertificate looks the user of a connection's certificate up once per version of the auth state.
+func resolveCertificate(state *auth.State, identity auth.Identity) (resolution auth.Resolution, err error) {
+	certificate := identity.Certificate
+	if err := certificate.CheckValidity(false, clock.GetUnixSeconds()); err != nil {
+		return resolution, err
+	}
+	if cached := certificate.GetResolution(); cached != nil && cached.StateVersion == state.Version {
+		return *cached, nil
+	}
+	resolution.Identity = identity
+	resolution.StateVersion = state.Version
+	if resolution.User, err = state.ResolveUser(identity); err == nil {
+		certificate.SetResolution(new(resolution))
 	}
 	return resolution, err
 }

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,7 +16,21 @@ type Certificate struct {
 	Fingerprint string
 	// NotAfter is the last second, in Unix time, in which the whole chain is valid.
 	NotAfter int64
+
+	// resolution caches the user of a connection's certificate.
+	resolution atomic.Pointer[Resolution]
 }
+
+// GetResolution returns the argument of the last SetResolution, or nil. c may be nil.
+func (c *Certificate) GetResolution() *Resolution {
+	if c == nil {
+		return nil
+	}
+	return c.resolution.Load()
+}
+
+// SetResolution lets a replica cache the user whom c identifies. Any goroutine may call it.
+func (c *Certificate) SetResolution(resolution *Resolution) { c.resolution.Store(resolution) }
 
 // ComputeFingerprint identifies the DER encoding of a SubjectPublicKeyInfo. A revocation thus covers every certificate of a key.
 func ComputeFingerprint(publicKeyInfo []byte) string {

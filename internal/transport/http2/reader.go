@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/http2"
+
+	"quorate/internal/platform/cacheline"
 )
 
 // Reader holds the parsing state of one connection.
@@ -90,4 +92,12 @@ func (r *Reader) DecodeHeaders(f Frame, list *HeaderList) (isComplete bool, err 
 		return false, ProtocolError{http2.ErrCodeCompression, err.Error()}
 	}
 	return true, nil
+}
+
+// PrefetchHeaderTable starts to load the newest entries of the HPACK table.
+func (r *Reader) PrefetchHeaderTable() {
+	const maxEntryCount = 16
+	if d := &r.decoder; d.entryCount > 0 {
+		cacheline.PrefetchSlice(d.ring[d.newestIndex:min(d.newestIndex+min(d.entryCount, maxEntryCount), len(d.ring))])
+	}
 }

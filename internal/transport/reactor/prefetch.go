@@ -11,6 +11,8 @@ import (
 // and little else. A Stream keeps those objects' addresses, so that they load together (journal/poller-scheduling.md).
 type tlsFootprint struct {
 	session, conn, inputBuffer memoryRegion
+	// recordSizing is the one setting that a write reads. Each connection has its own tls.Config.
+	recordSizing memoryRegion
 	// Each direction has the cipher's nonce wrapper and its expanded key.
 	readCipher, writeCipher [2]memoryRegion
 }
@@ -50,6 +52,7 @@ func (s *tlsSession) findFootprint() tlsFootprint {
 		return [2]memoryRegion{getRegion(wrapper), getRegion(followField(wrapper, "aead"))}
 	}
 	footprint := tlsFootprint{session: getRegion(reflect.ValueOf(s).Elem()), conn: getRegion(conn), readCipher: findCipher("in"), writeCipher: findCipher("out")}
+	footprint.recordSizing = getRegion(followField(followField(conn, "config"), "DynamicRecordSizingDisabled"))
 	if buffer := followField(followField(conn, "rawInput"), "buf"); buffer.Kind() == reflect.Slice {
 		footprint.inputBuffer = memoryRegion{buffer.UnsafePointer(), shortRecordBytes}
 	}
@@ -64,13 +67,37 @@ func (f *tlsFootprint) prefetchDirection(cipher *[2]memoryRegion) {
 }
 
 // PrefetchWriteState starts to load what Encrypt uses.
-func (s *Stream) PrefetchWriteState() { s.footprint.prefetchDirection(&s.footprint.writeCipher) }
+func (s *Stream) PrefetchWriteState() {
+	s.footprint.prefetchDirection(&s.footprint.writeCipher)
+	s.footprint.recordSizing.prefetchRegion()
+}
 
 // prefetchReadState starts to load what decryption and the handler use. The system call that precedes them hides the latency.
 func (s *Socket) prefetchReadState() {
 	s.footprint.prefetchDirection(&s.footprint.readCipher)
 	s.footprint.inputBuffer.prefetchRegion()
-	s.handlerRegion.prefetchRegion()
+	if s.inputPrefetcher != nil {
+		s.inputPrefetcher.PrefetchInput()
+	}
+}
+
+// InputPrefetcher is a Handler that can start to load what HandleInput reaches through pointers. The poller has
+// prefetched the Socket two quanta earlier, and the Handler itself one quantum earlier.
+type InputPrefetcher interface {
+	PrefetchInput()
+}
+
+// prefetchReadySockets advances that pipeline. The heap's second element is only a guess of the second socket.
+func (p *Poller) prefetchReadySockets() {
+	for index, ready := range p.readySlots[:min(len(p.readySlots), 3)] {
+		switch socket := p.slots[ready.value].socket; {
+		case socket == nil:
+		case index == 0:
+			socket.handlerRegion.prefetchRegion()
+		default:
+			cacheline.PrefetchValue(socket)
+		}
+	}
 }
 
 // FlushPrefetcher is a Flusher that can start to load its state while the preceding one runs.

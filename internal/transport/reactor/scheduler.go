@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 )
 
@@ -89,6 +88,7 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 
 func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 	startTime := clock.ReadMonotonic()
+	p.prefetchReadySockets()
 	for quantumCount, totalBytes := 0, 0; len(p.readySlots) > 0 && quantumCount < maxQuantaPerPoll && totalBytes < maxBytesPerPoll; quantumCount++ {
 		p.loop.YieldAfterPause()
 		if elapsed := clock.ReadMonotonic() - startTime; quantumCount > 0 && (elapsed > maxPollDuration || (elapsed > maxBurstPollDuration && p.hasBurst())) {
@@ -97,11 +97,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		totalBytes += p.runRenewalQuantum(flushQueue)
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
-		if len(p.readySlots) > 0 {
-			if following := p.slots[p.readySlots[0].value].socket; following != nil {
-				cacheline.PrefetchValue(following)
-			}
-		}
+		p.prefetchReadySockets()
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {

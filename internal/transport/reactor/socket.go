@@ -48,7 +48,9 @@ type Socket struct {
 
 	handler       Handler
 	handlerRegion memoryRegion
-	poller        *Poller
+	// inputPrefetcher is handler, or nil.
+	inputPrefetcher InputPrefetcher
+	poller          *Poller
 	// Only the poller uses unconsumed, held, inputWaiters and lastDrainTime.
 	unconsumed    ByteQueue
 	held          *heldTasks
@@ -68,6 +70,7 @@ type Socket struct {
 // Attach takes over conn. The poller starts to read at the first Notify.
 func (s *Socket) Attach(conn *Conn, poller *Poller, handler Handler) (err error) {
 	s.handler, s.handlerRegion = handler, getRegion(reflect.Indirect(reflect.ValueOf(handler)))
+	s.inputPrefetcher, _ = handler.(InputPrefetcher)
 	s.poller = poller
 	s.interest.Store(readEvents)
 	s.Stream, err = conn.Detach()

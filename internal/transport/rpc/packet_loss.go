@@ -17,6 +17,8 @@ const (
 	// The counters of a connection are read after input, at most once per sampleInterval. Without a recent loss, that takes inputsPerSample inputs.
 	sampleInterval  = 50 * time.Millisecond
 	inputsPerSample = 4
+	// quietSampleInterval replaces sampleInterval while the link has neither a loss nor a surge. A sample costs as much as a request.
+	quietSampleInterval = 250 * time.Millisecond
 	// A sample counts as at most maxSampleWeight packets, so that few connections do not decide for all.
 	maxSampleWeight = 8
 	// The least ratio of the last lossPeriodCount periods is tolerated too, because the limits have not reduced it.
@@ -67,6 +69,8 @@ type linkState struct {
 	counts     reactor.PacketCounts
 	sampleTime time.Duration
 	inputCount int
+	// loadReportTime is when countInput last reported the load without a sample.
+	loadReportTime time.Duration
 	// latencyRise is the argument of the last notifyLink, which writes it. If it is not 0, the limits must end.
 	latencyRise time.Duration
 	// lossyCount is the number of packets for which the connection stays lossy.
@@ -117,10 +121,21 @@ func (l *linkState) recordCounts(now time.Duration, counts reactor.PacketCounts)
 // countInput precedes the frames of each input.
 func (c *connection) countInput(flushQueue *FlushQueue) {
 	l, now := &c.linkState, c.socket.GetPollTime()
-	if l.inputCount++; now-l.sampleTime >= sampleInterval && (l.inputCount >= inputsPerSample || c.getLink().lossTime.isAfter(now-minLimitDuration)) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+	l.inputCount++
+	if now-max(l.sampleTime, l.loadReportTime) < sampleInterval {
+		return
+	}
+	hasRecentLoss := c.getLink().lossTime.isAfter(now - minLimitDuration)
+	if l.inputCount < inputsPerSample && !hasRecentLoss {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hasRecentLoss || now-l.sampleTime >= quietSampleInterval || c.getLink().isPlausible(now) {
 		c.sampleLinkLocked(flushQueue)
+	} else {
+		l.loadReportTime = now
+		c.reportLoadLocked(now)
 	}
 }
 

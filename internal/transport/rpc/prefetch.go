@@ -25,3 +25,11 @@ func (s *stream) PrefetchState() {
 	cacheline.Prefetch(unsafe.Pointer(c))
 	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.tlsState))
 }
+
+// PrefetchInput implements reactor.InputPrefetcher.
+func (c *connection) PrefetchInput() {
+	c.reader.PrefetchHeaderTable()
+	if c.certificate != nil {
+		cacheline.PrefetchValue(c.certificate)
+	}
+}
