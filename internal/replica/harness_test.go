@@ -25,6 +25,8 @@ func (noPeers) Send(raft.MemberID, []byte)    {}
 
 type manualClock struct{ now time.Duration }
 
+func (c *manualClock) ReadBoot() time.Duration { return c.now }
+
 func (c *manualClock) ReadSample() clock.Sample { return clock.Sample{Boot: c.now, Raw: c.now} }
 
 // steppedReplica is the only member of a cluster. The test's goroutine steps it.

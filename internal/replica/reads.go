@@ -92,7 +92,7 @@ func (p *barrierProbe) CompleteRead(err error) {
 // Unlike IsAvailable it reads the clock, so it is false right after a pause of the process.
 func (r *Replica) HasBarrierWithin(maxAge time.Duration) bool {
 	barrierTime := time.Duration(r.barrierTime.Load())
-	return barrierTime != 0 && r.config.Clock.ReadSample().Boot-barrierTime <= maxAge
+	return barrierTime != 0 && r.config.Clock.ReadBoot()-barrierTime <= maxAge
 }
 
 // requestReadIndex assigns arrivals to a request that is not yet sent.

@@ -408,6 +408,8 @@ func newNodeClock(c *cluster) nodeClock {
 }
 
 // ReadSample implements clock.Clock.
+func (k *nodeClock) ReadBoot() time.Duration { return k.ReadSample().Boot }
+
 func (k *nodeClock) ReadSample() clock.Sample {
 	elapsed := float64(k.cluster.now - k.originTime)
 	return clock.Sample{Boot: k.origin.Boot + time.Duration(elapsed*k.bootRate), Raw: k.origin.Raw + time.Duration(elapsed*k.rawRate)}

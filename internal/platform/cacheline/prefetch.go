@@ -18,12 +18,13 @@ type Padding [Bytes]byte
 //go:noescape
 func Prefetch(address unsafe.Pointer)
 
-// PrefetchRange calls Prefetch for the offsets [start, end) of the object at address.
+// PrefetchRange prefetches every line that holds an offset in [start, end) of the object at address.
 func PrefetchRange(address unsafe.Pointer, start, end uintptr) {
-	for offset := start; offset < end; offset += Bytes {
-		Prefetch(unsafe.Add(address, offset))
-	}
+	prefetchLines(uintptr(address)+start, uintptr(address)+end)
 }
+
+// prefetchLines is one call, so that its prefetches are consecutive instructions.
+func prefetchLines(start, end uintptr)
 
 // PrefetchValue calls Prefetch for all of *value, which must not be nil.
 func PrefetchValue[T any](value *T) {

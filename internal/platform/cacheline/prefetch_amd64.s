@@ -17,3 +17,17 @@ check:
 	DECQ CX
 	JGE next
 	RET
+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ end+8(FP), CX
+	CMPQ AX, CX
+	JCC done
+	ANDQ $-64, AX
+next:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+	CMPQ AX, CX
+	JCS next
+done:
+	RET

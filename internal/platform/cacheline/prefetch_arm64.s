@@ -16,3 +16,17 @@ check:
 	SUBS $1, R2
 	BGE next
 	RET
+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD end+8(FP), R1
+	CMP R1, R0
+	BHS done
+	AND $-64, R0
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD $64, R0
+	CMP R1, R0
+	BLO next
+done:
+	RET

@@ -21,6 +21,8 @@ type Sample struct {
 // Clock is a source of samples.
 type Clock interface {
 	ReadSample() Sample
+	// ReadBoot returns Sample.Boot alone, for half of the system calls.
+	ReadBoot() time.Duration
 }
 
 // System reads the kernel's clocks.
@@ -30,6 +32,9 @@ type System struct{}
 func (System) ReadSample() Sample {
 	return Sample{Boot: readClock(unix.CLOCK_BOOTTIME), Raw: readClock(unix.CLOCK_MONOTONIC_RAW)}
 }
+
+// ReadBoot implements Clock.
+func (System) ReadBoot() time.Duration { return ReadBootTime() }
 
 // ReadBootTime returns the system's Sample.Boot.
 func ReadBootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -153,15 +154,23 @@ func (b *readBatch) prefetchReads(reads []read) {
 		if r.isPoint {
 			keyHashes = append(keyHashes, r.keyHash)
 		}
+		var resolution *auth.Resolution
 		if r.stream == nil {
 			rpc.Prefetch(r.call)
-		} else if resolution := r.Caller.GetResolution(); resolution != nil {
+			resolution = r.call.GetCertificate().GetResolution()
+		} else {
+			resolution = r.Caller.GetResolution()
+		}
+		if resolution != nil {
 			cacheline.PrefetchValue(resolution)
 			resolutions = append(resolutions, resolution)
 		}
 	}
 	for _, resolution := range resolutions {
-		cacheline.PrefetchValue(&resolution.User.Access)
+		cacheline.PrefetchRange(unsafe.Pointer(resolution.User), unsafe.Offsetof(auth.User{}.Access), unsafe.Sizeof(auth.User{}))
+		if certificate := resolution.Identity.Certificate; certificate != nil {
+			cacheline.PrefetchValue(certificate)
+		}
 	}
 	for _, resolution := range resolutions {
 		resolution.User.PrefetchRanges()

@@ -2,11 +2,9 @@ package executor
 
 import (
 	"slices"
-	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/service/node"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -78,7 +76,6 @@ func (e *Executor) startUnaryRead(flushQueue *rpc.FlushQueue, r *read, checkErr 
 		r.call.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
-	cacheline.Prefetch(unsafe.Pointer(r.call.GetCertificate().GetResolution()))
 	batch := &e.openBarrierGroup(flushQueue).unaryReads
 	batch.addRead(r)
 	batch.reservations = append(batch.reservations, reservation)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
@@ -118,7 +119,10 @@ func prefetchWatchers(watchers []*watcher) {
 		cacheline.PrefetchValue(w)
 	}
 	for _, w := range watchers {
-		cacheline.PrefetchValue(&w.stream.transport)
+		cacheline.PrefetchRange(unsafe.Pointer(w.stream), 0, unsafe.Offsetof(w.stream.session))
+	}
+	for _, w := range watchers {
+		rpc.PrefetchStream(w.stream.transport)
 	}
 	for _, w := range watchers {
 		rpc.Prefetch(w.stream.transport)

@@ -38,6 +38,8 @@ type stream struct {
 	// backlog is nil unless the stream reads pages.
 	backlog *backlog
 	shard   *shard
+	// isClosed is the last of the fields that a delivery reads, which prefetchWatchers loads.
+	isClosed bool
 	// Exactly one of session and feed is set.
 	session Session
 	feed    *feed
@@ -63,7 +65,7 @@ type stream struct {
 	creationCount uint8
 	isRateLimited bool
 
-	isPaused, isClosed bool
+	isPaused bool
 	// isWaiting and isDeferred report whether the stream is in progressState.waitingStreams and deferredStreams.
 	isWaiting, isDeferred bool
 	// isDelayTracked reports whether it is in delayState.delayedStreams.

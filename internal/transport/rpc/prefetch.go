@@ -18,6 +18,13 @@ func Prefetch(call CallInfo) {
 	}
 }
 
+// PrefetchStream starts to load the pointers that Prefetch follows. A loop over many streams calls it in an earlier pass.
+func PrefetchStream(transport ServerStream) {
+	if s, isStream := transport.(*stream); isStream {
+		cacheline.PrefetchValue(s)
+	}
+}
+
 // PrefetchState implements Prefetcher.
 func (s *stream) PrefetchState() {
 	cacheline.PrefetchValue(s)
