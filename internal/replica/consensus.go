@@ -79,7 +79,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	}
 	deadline := now.Boot + c.config.getRequestTimeout()
 	c.proposer.proposeWaiting(c.node, deadline)
-	c.requestReadIndex(c.inputs.reads, deadline)
+	c.requestReadIndex(c.inputs.reads, now.Boot, deadline)
 	appliedIndex := c.appliedIndex.Load()
 	c.node.ReportApplied(appliedIndex)
 	if expiryDeadline := c.expiryDeadline.Load(); expiryDeadline != noDeadline {

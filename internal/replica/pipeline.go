@@ -22,6 +22,8 @@ type pipeline struct {
 	_        cacheline.Padding
 	signals  [StageCount]eventloop.Signal
 	schedule atomic.Uint32
+	// readSpacing is the argument of setReadSpacing.
+	readSpacing atomic.Int64
 	// commandCount counts applied commands, from which Run chooses the schedule.
 	commandCount atomic.Int64
 

@@ -25,7 +25,9 @@ type pendingRead struct {
 type requestedReads struct {
 	pending      []pendingRead
 	lastSequence uint64
-	completed    []pendingRead
+	// requestTime is when lastSequence was requested.
+	requestTime time.Duration
+	completed   []pendingRead
 }
 
 // confirmedReads wait for the apply stage. Their indexes never decrease.
@@ -96,7 +98,7 @@ func (r *Replica) HasBarrierWithin(maxAge time.Duration) bool {
 }
 
 // requestReadIndex assigns arrivals to a request that is not yet sent.
-func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
+func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, now, deadline time.Duration) {
 	node, reads := c.node, &c.reads
 	for _, waiter := range arrivals {
 		reads.pending = append(reads.pending, pendingRead{waiter, deadline, reads.lastSequence + 1})
@@ -104,7 +106,9 @@ func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.D
 	if len(reads.pending) == 0 || reads.pending[len(reads.pending)-1].position <= reads.lastSequence {
 		return
 	}
-	if node.ShouldRequestReadIndex() {
+	isDue := c.isLeader() || now-reads.requestTime >= time.Duration(c.readSpacing.Load())
+	if isDue && node.ShouldRequestReadIndex() {
+		reads.requestTime = now
 		reads.lastSequence = node.RequestReadIndex()
 	}
 }

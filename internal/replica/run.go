@@ -28,6 +28,8 @@ const (
 const (
 	// minPacedInterval is the leader's cycle under high load. Each cycle costs every replica a wake-up and a WAL sync.
 	minPacedInterval = 240 * time.Microsecond
+	// minOpenLoopInterval replaces it while a longer cycle costs no throughput (journal/replica-cpu.md).
+	minOpenLoopInterval = 500 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
 )
@@ -107,12 +109,20 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 			schedule = SchedulePaced
 		}
 		r.SetSchedule(schedule)
+		interval := pacer.GetInterval(minPacedInterval)
+		var readSpacing time.Duration
+		if isPaced && pacer.IsOpenLoop() {
+			interval = max(interval, minOpenLoopInterval)
+			// The margin lets each of the leader's messages start a request, although they arrive unevenly.
+			readSpacing = interval * 3 / 4
+		}
+		r.setReadSpacing(readSpacing)
 		var timeout time.Duration
 		switch {
 		case isPaced && r.isLeader():
-			pacer.Sleep(pacer.GetInterval(minPacedInterval))
+			pacer.Sleep(interval)
 		case isPaced:
-			timeout = 2 * pacer.GetInterval(minPacedInterval)
+			timeout = 2 * interval
 		case !signal.PrepareWait():
 		case now < stallTime+stallObservationTime:
 			timeout = timerResolution

@@ -30,3 +30,16 @@ func (p *pipeline) isPaced() bool { return p.getSchedule() == SchedulePaced }
 func (r *Replica) GetConsensusDelay() time.Duration {
 	return time.Duration(r.consensus.flushDelay.Load())
 }
+
+// setReadSpacing makes a follower request at most one read index per spacing. A paced leader answers only once per
+// cycle, and each further request would wake a voter, whose step would start its own next request. The driver must
+// step StageConsensus at short intervals while spacing is not zero.
+func (p *pipeline) setReadSpacing(spacing time.Duration) {
+	if time.Duration(p.readSpacing.Load()) == spacing {
+		return
+	}
+	p.readSpacing.Store(int64(spacing))
+	if spacing == 0 {
+		p.signalStage(StageConsensus)
+	}
+}

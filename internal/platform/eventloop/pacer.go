@@ -70,6 +70,9 @@ func (t *Threads) isLoadOpenLoop(now time.Duration) bool {
 	return t != nil && t.openLoopTime.Load() >= minTime && t.closedLoopTime.Load() < minTime
 }
 
+// IsOpenLoop reports whether the clients of the whole process send without waiting for their responses.
+func (p *Pacer) IsOpenLoop() bool { return p.isOpenLoop }
+
 // GetInterval returns the interval for the current rate, but at least minInterval.
 func (p *Pacer) GetInterval(minInterval time.Duration) time.Duration {
 	limit := maxInterval
