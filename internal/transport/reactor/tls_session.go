@@ -3,6 +3,7 @@ package reactor
 import (
 	"cmp"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -103,6 +104,10 @@ func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, e
 		var byteCount int
 		byteCount, err = s.tlsConn.Read(plaintext[length:])
 		length += byteCount
+		// A further Read would only allocate, to find that nothing is left.
+		if err == nil && len(s.input) == 0 && length < len(plaintext) && isOneRecord(ciphertext) {
+			err = ErrWouldBlock
+		}
 	}
 	if len(ciphertext) > 0 {
 		s.hasPartialRecord = length == 0
@@ -114,6 +119,13 @@ func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, e
 		return length, errors.New("too many TLS key updates")
 	}
 	return length, nil
+}
+
+// isOneRecord reports whether ciphertext is exactly one record of application data (RFC 8446, 5.1).
+func isOneRecord(ciphertext []byte) bool {
+	const header, headerBytes = "\x17\x03\x03", 5
+	return len(ciphertext) > headerBytes && string(ciphertext[:len(header)]) == header &&
+		int(binary.BigEndian.Uint16(ciphertext[len(header):])) == len(ciphertext)-headerBytes
 }
 
 // NetConn returns the socket, as the method of tls.Conn does.
