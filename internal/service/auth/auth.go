@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/kv/outcome"
 	"quorate/internal/service/access"
 	"quorate/internal/service/audit"
 	"quorate/internal/service/node"
@@ -117,27 +116,6 @@ func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (
 	}
 	state := s.node.Machine.GetAuthState()
 	return &pb.AuthStatusResponse{Header: s.node.NewHeader(0), Enabled: state.IsEnabled, AuthRevision: state.Revision}, nil
-}
-
-// Authenticate writes nothing to the log. The token names the version of the state that
-// the password was checked against, so a concurrent password change invalidates it.
-func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.node.WaitForBarrier(ctx); err != nil {
-		return nil, outcome.ConvertLoginError(err)
-	}
-	state := s.node.Machine.GetAuthState()
-	if !state.IsEnabled {
-		return nil, rpctypes.ErrGRPCAuthNotEnabled
-	}
-	var passwordHash []byte
-	if user := state.Users.Find(request.Name); user != nil {
-		passwordHash = user.PasswordHash
-	}
-	if err := s.passwords.checkPassword(ctx, request.Name, passwordHash, request.Password); err != nil {
-		return nil, outcome.ConvertLoginError(err)
-	}
-	token := state.SignToken(auth.Identity{Name: request.Name}, s.node.Machine.GetLogTime()+s.node.Options.TokenTTL)
-	return &pb.AuthenticateResponse{Header: s.node.NewHeader(0), Token: token}, nil
 }
 
 func (s *authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {

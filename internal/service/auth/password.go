@@ -31,7 +31,10 @@ type passwordHasher struct {
 	// Every new guess pays for bcrypt. digestKey never leaves this process.
 	isMatchByDigest map[[sha256.Size]byte]bool
 	digestKey       []byte
-	mutex           sync.Mutex
+	// usersWithFailedProof has the users whose token came with a wrong password. Their proofs are ignored,
+	// so that a stolen token gives one guess without bcrypt, and not any number of them.
+	usersWithFailedProof map[string]bool
+	mutex                sync.Mutex
 }
 
 func newPasswordHasher(coreCount int) *passwordHasher {
@@ -40,6 +43,8 @@ func newPasswordHasher(coreCount int) *passwordHasher {
 		queue:           hashQueue{slotCount: slotCount, freeSlotCount: slotCount},
 		digestKey:       []byte(rand.Text()),
 		isMatchByDigest: map[[sha256.Size]byte]bool{},
+
+		usersWithFailedProof: map[string]bool{},
 	}
 }
 
@@ -52,6 +57,20 @@ func (h *passwordHasher) hashPassword(ctx context.Context, password string) (pas
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return passwordHash, err
+}
+
+// acceptsProof reports whether the password proof in a current token of user replaces checkPassword.
+func (h *passwordHasher) acceptsProof(user string, isMatch bool) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !isMatch {
+		// Each entry needs a login of another user, so a reset gains a guesser fewer guesses than it has cost hashes.
+		if len(h.usersWithFailedProof) == maxCachedPasswords {
+			clear(h.usersWithFailedProof)
+		}
+		h.usersWithFailedProof[user] = true
+	}
+	return !h.usersWithFailedProof[user]
 }
 
 // checkPassword returns nil if password matches. An empty passwordHash matches nothing.

@@ -19,6 +19,7 @@ import (
 //	format (1 byte) | State.Version (8) | expiry in log time (8) | user name | HMAC-SHA256 (32)
 //
 // In certificateTokenFormat, Certificate.NotAfter (8) and the fingerprint (32) precede the user name.
+// With passwordProofFlag in the version, a password proof (16) follows the user name.
 // Replicas store no tokens: any of them can verify one with the replicated signing key.
 const (
 	tokenFormat            = 1
@@ -38,14 +39,21 @@ type Claims struct {
 // SignToken returns a token for the name and certificate of identity that is valid until the log time expiry.
 // Releases before cluster version 3 cannot verify a token with a certificate.
 func (s *State) SignToken(identity Identity, expiry time.Duration) string {
-	content := binary.BigEndian.AppendUint64([]byte{tokenFormat}, s.Version)
-	content = binary.BigEndian.AppendUint64(content, uint64(expiry))
+	content := encodeTokenHeader(s.Version, expiry)
 	if certificate := identity.Certificate; certificate != nil {
 		content[0] = certificateTokenFormat
 		// A fingerprint is always hexadecimal.
 		content, _ = hex.AppendDecode(binary.BigEndian.AppendUint64(content, uint64(certificate.NotAfter)), []byte(certificate.Fingerprint))
 	}
-	content = append(content, identity.Name...)
+	return s.signTokenContent(append(content, identity.Name...))
+}
+
+func encodeTokenHeader(version uint64, expiry time.Duration) []byte {
+	header := binary.BigEndian.AppendUint64([]byte{tokenFormat}, version)
+	return binary.BigEndian.AppendUint64(header, uint64(expiry))
+}
+
+func (s *State) signTokenContent(content []byte) string {
 	return base64.RawURLEncoding.EncodeToString(append(content, s.computeSignature(content)...))
 }
 
@@ -67,10 +75,10 @@ func decodeToken(token string) (claims Claims, content, signature []byte) {
 		return Claims{}, nil, nil
 	}
 	content, signature = data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
-	identity := Identity{CredentialVersion: binary.BigEndian.Uint64(content[1:])}
-	switch body := content[tokenHeaderBytes:]; {
-	case identity.CredentialVersion == 0:
-		// That version marks a certificate, which no password change or new key ends.
+	identity := Identity{CredentialVersion: binary.BigEndian.Uint64(content[1:]) &^ passwordProofFlag}
+	switch body, _ := splitPasswordProof(content); {
+	case identity.CredentialVersion == 0 || len(body) == 0:
+		// Version 0 marks a certificate, which no password change or new key ends.
 		return Claims{}, nil, nil
 	case content[0] == tokenFormat:
 		identity.Name = string(body)
@@ -81,6 +89,13 @@ func decodeToken(token string) (claims Claims, content, signature []byte) {
 		return Claims{}, nil, nil
 	}
 	return Claims{Identity: identity, Expiry: time.Duration(binary.BigEndian.Uint64(content[9:]))}, content, signature
+}
+
+// isAuthentic checks the results of decodeToken.
+func (s *State) isAuthentic(claims Claims, content, signature []byte) bool {
+	// An open stream with a token of a future version would outlive the signing key: no later EnableVersion need exceed it.
+	return content != nil && claims.Identity.CredentialVersion <= s.Version &&
+		len(s.SigningKey) > 0 && hmac.Equal(signature, s.computeSignature(content))
 }
 
 // PeekUserName returns the unverified name in token, or "" if token is malformed.
@@ -111,8 +126,7 @@ func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, 
 		return cached.(*verifiedToken).claims, true
 	}
 	claims, content, signature := decodeToken(token)
-	// An open stream with a token of a future version would outlive the signing key: no later EnableVersion need exceed it.
-	if content == nil || claims.Identity.CredentialVersion > state.Version || len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
+	if !state.isAuthentic(claims, content, signature) {
 		return claims, false
 	}
 	if v.cachedCount.Add(1) > maxCachedTokens {
