@@ -77,8 +77,8 @@ type shard struct {
 	feedState
 	delayedFlusher
 
-	// queuedRequestBytes is the sum of the streams' queuedBytes.
-	queuedRequestBytes int
+	// queuedRequestBytes is the sum of the streams' queuedBytes. Other shards read it.
+	queuedRequestBytes atomic.Int64
 	// heldBytes are kept for streams that are full. heldPages counts the references to the pages among them.
 	heldBytes     int
 	heldPages     map[*Page]int

@@ -6,9 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -16,8 +13,6 @@ import (
 const (
 	// maxQueuedRequestBytes of unanswered requests withhold a stream's flow-control credit.
 	maxQueuedRequestBytes = 256 << 10
-	// maxShardRequestBytes bounds the unanswered requests of all streams of a shard.
-	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
 	// requestCost is the share of Limits.QuantumCost for preparing one request, and for answering it.
@@ -28,9 +23,6 @@ const (
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
 )
-
-// errRequestQueueFull has the only code after which clients resume their watches.
-var errRequestQueueFull = status.Errorf(codes.Unavailable, "quorate: the limit of %d bytes of unanswered watch requests is reached", maxShardRequestBytes)
 
 // stream is a Watch call or a feed. Except for its rpc.Receiver methods, it belongs to its shard's quanta.
 type stream struct {
@@ -173,27 +165,6 @@ func (s *stream) getWritableBytes() int {
 		return 0
 	}
 	return s.transport.GetWritableBytes()
-}
-
-// limitQueuedRequests ends streams if the shard is above maxShardRequestBytes, until it is at half of that:
-// first those that accept no response, and among equals those with the most bytes.
-func (s *shard) limitQueuedRequests() {
-	if s.queuedRequestBytes <= maxShardRequestBytes {
-		return
-	}
-	candidates := slices.SortedFunc(slices.Values(s.streams), func(left, right *stream) int { return right.queuedBytes - left.queuedBytes })
-	for _, endsWritable := range [...]bool{false, true} {
-		for _, candidate := range candidates {
-			if s.queuedRequestBytes > maxShardRequestBytes/2 && candidate.queuedBytes > 0 && (endsWritable || candidate.getWritableBytes() == 0) {
-				candidate.finishStream(errRequestQueueFull)
-			}
-		}
-	}
-}
-
-func (s *stream) addQueuedBytes(byteCount int) {
-	s.queuedBytes += byteCount
-	s.shard.queuedRequestBytes += byteCount
 }
 
 // finishStream ends the call with err, after the responses that were already sent.
