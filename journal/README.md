@@ -203,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
 | [lock-watch-refusal](lock-watch-refusal.md) | A waiting `Lock` reported every refused watch as a missing permission |
 | [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
+| [password-proof](password-proof.md) | A restart ended the sessions of password users |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
 | [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
 | [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
