@@ -47,7 +47,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [threading](threading.md) | Dedicated threads, pacing and core binding |
 | | [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
 | | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
-| | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
+| | [read-order](read-order.md) | A read follows only the writes of its proxy that can change it |
+| [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
 | | [poller-scheduling](poller-scheduling.md) | Fair queuing, the writer loop, core scaling, io_uring, and what each low-level trick gains |
 | | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |

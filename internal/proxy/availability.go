@@ -35,6 +35,8 @@ type upstreamState struct {
 	history seenHistory
 	// outage is route.Router.Outage. probeTime is the start of the active upstream's pending probe, or 0.
 	outage, probeTime atomic.Int64
+	// lateThreshold is route.Routes.LateThreshold.
+	lateThreshold atomic.Int64
 	// clockOffset is route.Router.ClockOffset.
 	clockOffset atomic.Int64
 	// formerClusterID is route.Router.FormerClusterID.
@@ -93,6 +95,7 @@ func (p *Proxy) getRefusal(requiresLeader bool) error {
 // recordAvailability publishes the results of a step of router.
 func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Router) {
 	p.outage.Store(int64(router.Outage))
+	p.lateThreshold.Store(int64(router.LateThreshold))
 	p.formerClusterID.Store(router.FormerClusterID)
 	p.probeTime.Store(int64(router.Active.GetPendingProbeTime()))
 	if p.clockOffset.Swap(int64(router.ClockOffset)) != int64(router.ClockOffset) {

@@ -46,7 +46,9 @@ func (c *forwardedCall) sendInBatch(flushQueue *rpc.FlushQueue) {
 
 // GetRequest implements batchrpc.Exchange.
 func (c *forwardedCall) GetRequest() batchrpc.Request {
-	return batchrpc.Request{Kind: c.method.kind, Caller: &c.caller, Body: c.request, Deadline: c.queued.Deadline}
+	return batchrpc.Request{
+		Kind: c.method.kind, Caller: &c.caller, Number: c.dependency, Body: c.request, Deadline: c.queued.Deadline,
+	}
 }
 
 // NotifyAbandoned implements batchrpc.WriteHandler.
@@ -79,7 +81,14 @@ func (c *forwardedCall) HandleResponse(flushQueue *rpc.FlushQueue, response *bat
 	if response.Form != batchrpc.FormRetry {
 		c.responseBytes = len(response.Body)
 	}
+	wasDependent := c.dependency.SessionID != 0
+	c.dependency = wire.WriteNumber{}
 	switch {
+	case response.Form == batchrpc.FormRetry && wasDependent:
+		// The write is slow or lost, or an upstream runs release 0.4.
+		if !c.proxy.session.DeferRead(c, c.conflictCount) {
+			c.RunFlush(flushQueue)
+		}
 	case response.Form == batchrpc.FormRetry:
 		c.retryCall(flushQueue)
 	case response.Form == batchrpc.FormSeparate && c.isWrite:

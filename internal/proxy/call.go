@@ -68,6 +68,10 @@ type forwardedCall struct {
 	responseBytes int
 	// requiredRevision is the result of Session.GetWriteRevision before the latest attempt of a serializable read.
 	requiredRevision int64
+	// conflictCount is the result of Session.FindConflict for the latest attempt of a read.
+	// dependency is the last of those writes while an upstream has to wait for it.
+	conflictCount uint64
+	dependency    wire.WriteNumber
 	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
 	dedicatedCost                        int
 	dedicatedClient                      budget.ClientPath
@@ -205,8 +209,8 @@ func (c *forwardedCall) startAttempt(flushQueue *rpc.FlushQueue) {
 	}
 }
 
-// startInOrder gives a write the next number. Any other call waits for the earlier writes,
-// so that a client that gave up on one learns its outcome from the next response.
+// startInOrder gives a write the next number. Any other call follows the earlier writes that can change its
+// result, so that a client that gave up on one learns its outcome from the next response.
 func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
 	var err error
 	if !c.method.isRepeatable {
@@ -218,7 +222,21 @@ func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
 	case c.isWrite:
 		session.StartWrite(flushQueue, c.GetRequest(), c)
 	case c.proxy.changes.holdCall(c), c.proxy.readFences.holdRead(flushQueue, c):
-	case !session.DeferRead(c):
+	default:
+		c.startRead(flushQueue)
+	}
+}
+
+// startRead sends a read in a batch at once, with the number of a conflicting write. Any other waits for that write.
+func (c *forwardedCall) startRead(flushQueue *rpc.FlushQueue) {
+	session := c.proxy.session
+	c.conflictCount = session.FindConflict(c.GetRequest())
+	isNumbered := false
+	if c.conflictCount != 0 && c.lane != nil && c.stream == nil {
+		maxWriteAge := max(time.Duration(c.proxy.lateThreshold.Load()), batchrpc.MaxDependencyWait)
+		c.dependency, isNumbered = session.GetWriteNumber(c.conflictCount, flushQueue.GetPollTime()-maxWriteAge)
+	}
+	if isNumbered || !session.DeferRead(c, c.conflictCount) {
 		c.sendAttempt(flushQueue)
 	}
 }

@@ -120,7 +120,7 @@ func (m *mergedRequest) RunFlush(flushQueue *rpc.FlushQueue) {
 // refuseCall gives a numbered write no outcome, because an earlier copy may have been executed.
 func (m *mergedRequest) refuseCall(flushQueue *rpc.FlushQueue) {
 	response := batchrpc.Response{Form: batchrpc.FormRetry}
-	if p := m.downstream.proxy; p.isAvailable() && m.lane != nil && m.request.Number.SessionID == 0 {
+	if p := m.downstream.proxy; p.isAvailable() && m.lane != nil && !m.request.Kind.IsWrite() {
 		response = batchrpc.NewErrorResponse(p.recordRefusal())
 	}
 	m.passResponse(flushQueue, &response)

@@ -2,6 +2,8 @@ package main
 
 var proxySeeds = suite{packagePath: "./test/proxysim", testPattern: "RandomSeeds", flags: "-seeds 300"}
 
+var severalKeySeeds = suite{packagePath: "./test/proxysim", testPattern: "SeveralKeys"}
+
 // sessionMutations break the rules that order a proxy's calls, and make its writes execute exactly once.
 var sessionMutations = []mutation{
 	{
@@ -25,9 +27,34 @@ var sessionMutations = []mutation{
 		proxySeeds,
 	},
 	{
-		"read passes a canceled write", "internal/transport/batchrpc/session.go",
+		"read passes a canceled write", "internal/transport/batchrpc/write_conflicts.go",
 		"if !s.HasUnsettledWrite() {", "if true {",
 		proxySeeds,
+	},
+	{
+		"dependent read passes the last write of its range", "internal/transport/batchrpc/write_conflicts.go",
+		"bytes.Compare(start, key) <= 0 ||", "bytes.Compare(start, key) < 0 || len(start) > len(key) &&",
+		severalKeySeeds,
+	},
+	{
+		"dependent read runs one write early", "internal/state/session/table.go",
+		"number.Sequence < s.GetNextSequence()", "number.Sequence <= s.GetNextSequence()",
+		severalKeySeeds,
+	},
+	{
+		"dependent read accepts the answer of release 0.4", "internal/transport/batchrpc/channel_stream.go",
+		"if request.lacksDependency {", "if false {",
+		severalKeySeeds,
+	},
+	{
+		"dependent read is repeated without a wait", "internal/proxy/batched_call.go",
+		"if !c.proxy.session.DeferRead(c, c.conflictCount) {", "if true {",
+		severalKeySeeds,
+	},
+	{
+		"dependent read ignores apply", "internal/service/executor/dependent_reads.go",
+		"r.IsDependentRead() && !sessions.HasApplied(r.Number)", "sessions == nil && r.IsDependentRead()",
+		suite{packagePath: "./test/proxy", testPattern: "ReadWaitsForWrite"},
 	},
 	{
 		"write of an ended session starts over", "internal/transport/batchrpc/session.go",

@@ -23,11 +23,14 @@ const (
 	// minOutageTimeout is below the 5 s without an upstream after which a proxy fails its calls.
 	minOutageTimeout = 4 * time.Second
 	// maxLatency covers an election, a failover in each tier, and two pauses of the host proxy.
-	maxLatency = 3 * time.Second
+	maxLatency  = 3 * time.Second
+	maxKeyCount = 4
 )
 
 // history is what the checkers know.
 type history struct {
+	// keyCount is the number of keys that each host uses, up to maxKeyCount.
+	keyCount            int
 	calls               []*call
 	renewalTimesByLease map[int64]time.Duration
 	// leaseEpoch counts the faults that end all leases.
@@ -61,8 +64,10 @@ type call struct {
 	previousIndex int
 	// exclusion says how a worker has learned that the put will never take effect.
 	exclusion string
+	// keys holds the indexes of the keys that the call writes or reads.
+	keys []int
 	// The counts are those of run.canceledPuts and of conn.canceledPuts when a read was sent.
-	runCanceledCount, connCanceledCount int
+	runCanceledCounts, connCanceledCounts [maxKeyCount]int
 }
 
 func (c *call) String() string { return fmt.Sprintf("%s %d of %s", c.kind, c.index, c.worker.name) }
@@ -75,9 +80,11 @@ type cancellationLog struct {
 
 // proxyRun is what the workers have learned through one process of their proxy.
 type proxyRun struct {
-	canceledPuts cancellationLog
-	// appliedRevision is the highest of a put that was reported as applied, or decided.
+	canceledPuts [maxKeyCount]cancellationLog
+	// appliedRevision is the highest of a put that was reported as applied.
 	appliedRevision int64
+	// decidedRevisions has the highest of each key's puts that a read has decided.
+	decidedRevisions [maxKeyCount]int64
 }
 
 func (w *world) recordCall(c *call) {
@@ -88,7 +95,13 @@ func (w *world) recordCall(c *call) {
 	} else if c.kind != "put" {
 		c.revision = w.cluster.state.GetStore().GetRevision()
 	}
-	c.runCanceledCount, c.connCanceledCount = len(c.run.canceledPuts.puts), len(c.conn.canceledPuts.puts)
+	for _, key := range c.keys {
+		c.runCanceledCounts[key] = len(c.run.canceledPuts[key].puts)
+		c.connCanceledCounts[key] = len(c.conn.canceledPuts[key].puts)
+		if c.kind == serializableKind {
+			c.revision = max(c.revision, c.run.decidedRevisions[key])
+		}
+	}
 	w.traceEvent("%v is sent", c)
 }
 
@@ -98,8 +111,10 @@ func (w *world) recordCancellation(c *call) {
 	if c.hasEnded, c.cancelTime, c.err = true, w.now, errStreamCanceled; c.kind != "put" {
 		return
 	}
-	c.conn.canceledPuts.puts = append(c.conn.canceledPuts.puts, c)
-	c.firstLaterIndex, c.run.canceledPuts.puts = len(w.calls), append(c.run.canceledPuts.puts, c)
+	c.firstLaterIndex = len(w.calls)
+	for _, log := range []*cancellationLog{&c.conn.canceledPuts[c.keys[0]], &c.run.canceledPuts[c.keys[0]]} {
+		log.puts = append(log.puts, c)
+	}
 }
 
 func (w *world) recordResult(c *call, response []byte, err error) {
@@ -144,15 +159,18 @@ func (w *world) checkRead(read *call, revision int64) {
 	if revision < read.revision {
 		w.reportViolation("linearizability", "%v has revision %d, expected at least %d", read, revision, read.revision)
 	}
-	w.decidePuts(&read.run.canceledPuts, read.runCanceledCount, read, revision)
-	w.decidePuts(&read.conn.canceledPuts, read.connCanceledCount, read, revision)
+	for _, key := range read.keys {
+		w.decidePuts(&read.run.canceledPuts[key], read.runCanceledCounts[key], read, revision)
+		w.decidePuts(&read.conn.canceledPuts[key], read.connCanceledCounts[key], read, revision)
+	}
 }
 
 func (w *world) decidePuts(log *cancellationLog, count int, read *call, revision int64) {
 	for ; log.decidedCount < count; log.decidedCount++ {
 		put := log.puts[log.decidedCount]
 		w.excludePut(put, revision, fmt.Sprintf("%v followed its cancellation and had revision %d", read, revision))
-		read.run.appliedRevision = max(read.run.appliedRevision, put.revision)
+		decidedRevision := &read.run.decidedRevisions[put.keys[0]]
+		*decidedRevision = max(*decidedRevision, put.revision)
 	}
 }
 
@@ -197,9 +215,11 @@ func (w transmissionChecker) HandleRequests(_ *rpc.FlushQueue, _ uint64, request
 func (w *world) checkExecution() {
 	store := w.cluster.state.GetStore()
 	for _, host := range w.hosts {
-		if current, _, _ := store.GetLatest([]byte(host.address)); current.ModRevision == store.GetRevision() {
-			put := w.calls[decodeCallIndex(current.Value)]
-			w.checkExecutedPut(host, put, current.ModRevision)
+		for key := range w.keyCount {
+			if current, _, _ := store.GetLatest(host.formatKey(key)); current.ModRevision == store.GetRevision() {
+				put := w.calls[decodeCallIndex(current.Value)]
+				w.checkExecutedPut(host, put, current.ModRevision)
+			}
 		}
 	}
 }
@@ -216,8 +236,9 @@ func (w *world) checkExecutedPut(host *proxyMachine, put *call, revision int64) 
 	case put.index < put.worker.maxExecutedIndex:
 		w.reportViolation("order", "%v is executed after %v", put, w.calls[put.worker.maxExecutedIndex])
 	}
-	put.revision, put.previousIndex = revision, host.valueIndex
-	host.valueIndex, host.maxExecutedIndex, put.worker.maxExecutedIndex = put.index, max(host.maxExecutedIndex, put.index), put.index
+	put.revision, put.previousIndex = revision, host.valueIndexes[put.keys[0]]
+	host.valueIndexes[put.keys[0]] = put.index
+	host.maxExecutedIndex, put.worker.maxExecutedIndex = max(host.maxExecutedIndex, put.index), put.index
 }
 
 func (w *world) recordRenewal(request []byte) {

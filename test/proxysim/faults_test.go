@@ -201,8 +201,10 @@ func (w *world) restoreCluster() {
 	w.cluster.outageEndTime = w.now + w.drawDuration(200*time.Millisecond)
 	w.cluster.restoreBackup(pickRandom(w, w.firstBackup, w.firstBackup, w.cluster.saveImage()))
 	for _, host := range w.hosts {
-		current, _, _ := w.cluster.state.GetStore().GetLatest([]byte(host.address))
-		host.valueIndex = decodeCallIndex(current.Value)
+		for key := range w.keyCount {
+			current, _, _ := w.cluster.state.GetStore().GetLatest(host.formatKey(key))
+			host.valueIndexes[key] = decodeCallIndex(current.Value)
+		}
 	}
 }
 

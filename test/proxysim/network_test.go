@@ -47,7 +47,7 @@ type socket struct {
 	// The link is busy with this socket's frames until sendEndTime, and the last of them arrives at arrivalTime.
 	sendEndTime, arrivalTime time.Duration
 	// canceledPuts is used on a worker's connection.
-	canceledPuts cancellationLog
+	canceledPuts [maxKeyCount]cancellationLog
 	// confirmations holds the tasks of ConfirmClient that wait for the peer.
 	confirmations []rpc.Flusher
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/platform/budget"
@@ -28,12 +29,21 @@ type proxyMachine struct {
 	options   proxy.Options
 	workers   []*worker
 	run       *proxyRun
-	// valueIndex is that of the put whose value the host's key has, or -1.
-	valueIndex, maxExecutedIndex int
+	// valueIndexes has that of the put whose value each of the host's keys has, or -1.
+	valueIndexes     [maxKeyCount]int
+	maxExecutedIndex int
+}
+
+// formatKey returns one of the host's keys, which sort by index.
+func (m *proxyMachine) formatKey(index int) []byte {
+	return []byte(m.address + strings.Repeat("k", index))
 }
 
 func (w *world) addProxy(address string, upstreams []*machine) *proxyMachine {
-	m := &proxyMachine{machine: w.newMachine(address), upstreams: upstreams, valueIndex: -1}
+	m := &proxyMachine{machine: w.newMachine(address), upstreams: upstreams}
+	for index := range m.valueIndexes {
+		m.valueIndexes[index] = -1
+	}
 	omitTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			return slog.Attr{}
@@ -88,6 +98,9 @@ func (m *proxyMachine) connectUpstream(address string, done func([]proxy.Simulat
 	probe := control.startCall(control.flushQueue, probeMethod, 0, nil, func(_ *rpc.FlushQueue, response []byte, err error) {
 		if err == nil {
 			status, err := batchrpc.DecodeStatus(response)
+			if err == nil && target.isPreviousRelease {
+				status.Version = batchrpc.VersionDeadlines
+			}
 			done(conns, status, w.now-startTime, err)
 			return
 		}

@@ -161,13 +161,38 @@ func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request 
 		if len(message) > maxBatchedResponseBytes {
 			h.sendResponse(flushQueue, id, batchrpc.Response{Form: batchrpc.FormSeparate})
 		} else {
-			h.sendResponse(flushQueue, id, batchrpc.NewRangeResponse(h.getHeader(), message, true))
+			h.sendResponse(flushQueue, id, batchrpc.NewRangeResponse(h.getHeader(), message, len(decoded.End) == 0))
 		}
 	}
-	if decoded.IsSerializable && !request.Caller.RequiresBarrier {
+	if request.IsDependentRead() && h.isPreviousRelease {
+		h.world.reportViolation("protocol", "%s runs release 0.4, and has received a dependent read", h.address)
+	}
+	switch {
+	case request.IsDependentRead():
+		h.addProposal(false, &proposal{onApply: func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
+			h.awaitWrite(flushQueue, id, request.Number, h.world.now+batchrpc.MaxDependencyWait, answerRead)
+		}})
+	case decoded.IsSerializable && !request.Caller.RequiresBarrier:
 		answerRead(flushQueue, nil)
-	} else {
+	default:
 		h.addProposal(false, &proposal{onApply: answerRead})
+	}
+}
+
+// awaitWrite runs answerRead once number is applied, unless that takes until deadline.
+func (h *batchHandler) awaitWrite(
+	flushQueue *rpc.FlushQueue, id uint64, number wire.WriteNumber, deadline time.Duration,
+	answerRead func(*rpc.FlushQueue, *fsm.Result),
+) {
+	switch {
+	case h.state.GetSessions().HasApplied(number):
+		answerRead(flushQueue, nil)
+	case h.world.now >= deadline:
+		h.sendResponse(flushQueue, id, batchrpc.Response{Form: batchrpc.FormRetry})
+	default:
+		flushQueue.RunAfter(commitInterval, func(flushQueue *rpc.FlushQueue) {
+			h.awaitWrite(flushQueue, id, number, deadline, answerRead)
+		})
 	}
 }
 

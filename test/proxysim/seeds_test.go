@@ -32,6 +32,7 @@ func TestMain(m *testing.M) {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	w.keyCount = 1
 	w.renewalTimesByLease = map[int64]time.Duration{}
 	w.cluster = newCluster(w, pickRandom(w, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion))
 	w.firstBackup = w.cluster.saveImage()
@@ -60,8 +61,9 @@ func (w *world) listWorkers() (workers []*worker) {
 	return workers
 }
 
-func runSeed(t *testing.T, seed uint64) *world {
-	w := newWorld(t, seed)
+func runSeed(t *testing.T, seed uint64) *world { return runWorld(newWorld(t, seed)) }
+
+func runWorld(w *world) *world {
 	meanInterval, cancelPercent, largeValuePercent := pickRandom(w, 15, 60)*int(time.Millisecond), pickRandom(w, 0, 10, 50), pickRandom(w, 0, 0, 10, 50)
 	for _, k := range w.listWorkers() {
 		k.meanInterval, k.cancelPercent, k.largeValuePercent = time.Duration(meanInterval), cancelPercent, largeValuePercent

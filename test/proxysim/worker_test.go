@@ -70,18 +70,33 @@ func (k *worker) runCalls() {
 	pickRandom(w, k.startWrite, k.startRead)(timeout)
 }
 
-// startWrite puts the call's index into its host's key, so that the key's history is the order of execution.
+// startWrite puts the call's index into a key of its host, so that the keys' history is the order of execution.
 func (k *worker) startWrite(timeout time.Duration) *call {
 	w := k.world
 	value := binary.AppendUvarint(nil, uint64(len(w.calls)))
 	if w.drawChance(k.largeValuePercent) {
 		value = append(value, make([]byte, pickRandom(w, 2<<10, 20<<10))...)
 	}
-	return k.startCall(&call{kind: "put"}, putMethod, &pb.PutRequest{Key: []byte(k.host.address), Value: value, PrevKv: true}, timeout)
+	key := w.drawKey()
+	request := &pb.PutRequest{Key: k.host.formatKey(key), Value: value, PrevKv: true}
+	return k.startCall(&call{kind: "put", keys: []int{key}}, putMethod, request, timeout)
+}
+
+// drawKey uses no randomness if a host has one key.
+func (w *world) drawKey() int {
+	if w.keyCount == 1 {
+		return 0
+	}
+	return w.random.IntN(w.keyCount)
 }
 
 func (k *worker) startRead(timeout time.Duration) *call {
-	list := &pb.RangeRequest{Key: []byte(k.host.address)}
+	keys := []int{k.world.drawKey()}
+	list := &pb.RangeRequest{Key: k.host.formatKey(keys[0])}
+	for lastKey := k.world.drawKey(); keys[len(keys)-1] < lastKey; {
+		keys = append(keys, keys[0]+len(keys))
+		list.RangeEnd = k.host.formatKey(lastKey + 1)
+	}
 	kind, path, request := "range", pb.KV_Range_FullMethodName, proto.Message(list)
 	switch k.world.random.IntN(10) {
 	case 0:
@@ -93,7 +108,7 @@ func (k *worker) startRead(timeout time.Duration) *call {
 	case 3, 4:
 		kind, list.Serializable = serializableKind, true
 	}
-	return k.startCall(&call{kind: kind}, rpc.NewMethod(path), request, timeout)
+	return k.startCall(&call{kind: kind, keys: keys}, rpc.NewMethod(path), request, timeout)
 }
 
 // startCall cancels c after timeout, unless that is 0. Half of those calls announce it as their deadline.

@@ -107,6 +107,8 @@ type machine struct {
 	partitionEndTime, rateLimitEndTime time.Duration
 	// timePerKilobyte is the CPU time of its input.
 	timePerKilobyte time.Duration
+	// isPreviousRelease makes a replica state the protocol of release 0.4.
+	isPreviousRelease bool
 }
 
 // process is one run of a replica, a proxy or a host's workers.

@@ -35,6 +35,7 @@ func NewBackend(n *node.Node) *Backend {
 	b.Audit = audit.NewLog(n, b.Access)
 	b.Sampler = &usage.Sampler{IdentifyCaller: b.Audit.DescribeCaller}
 	b.Executor = executor.New(n, b.Access, b.Audit, b.LargeReads, b.Sampler)
+	n.Replica.SubscribeApplied(b.Executor.NotifyApplied)
 	b.Admin = admin.NewService(n, b.Access, b.Audit, b.LargeReads, b.Sampler)
 	return b
 }

@@ -54,6 +54,9 @@ func (b *readBatch) startBatchedRead(flushQueue *rpc.FlushQueue, r *read) {
 	}
 	switch {
 	case !e.admitRead(flushQueue, r, e.checkRead(r)):
+	case r.IsDependentRead():
+		b.hasDependentRead = true
+		b.addRead(r)
 	case e.needsBarrier(r):
 		b.addRead(r)
 	default:
@@ -75,6 +78,10 @@ func (b *readBatch) requestBarrier(flushQueue *rpc.FlushQueue, s *batchStream) {
 
 // RunAfterBarrier implements BarrierWaiter for the batch of a message.
 func (b *readBatch) RunAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
+	if err == nil && b.hasDependentRead {
+		b.answerDependentBatch(flushQueue)
+		return
+	}
 	if err == nil {
 		b.allowance.resetResponseBytes(b.reads[0].stream)
 	}

@@ -35,6 +35,7 @@ type Executor struct {
 	pendingReads    readLimit
 	renewalCount    atomic.Uint64
 	parkedResponses parkedResponses
+	dependents      dependentBatches
 }
 
 // New returns the Executor of n.
@@ -89,7 +90,7 @@ func (r *request) getConnection() rpc.CallInfo {
 	return r.call
 }
 
-func (r *request) isNumbered() bool { return r.Number.SessionID != 0 }
+func (r *request) isNumbered() bool { return r.Kind.IsWrite() && r.Number.SessionID != 0 }
 
 // failRequest answers with an error that is not apply's outcome, and so says nothing about a numbered write.
 func (r *request) failRequest(flushQueue *rpc.FlushQueue, err error) {

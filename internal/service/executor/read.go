@@ -57,7 +57,8 @@ type readBatch struct {
 	// bodies backs the bodies of reads.
 	bodies       []byte
 	reservations []Reservation
-	// allowance and the times apply only to a proxy's message.
+	// hasDependentRead, allowance and the times apply only to a proxy's message.
+	hasDependentRead          bool
 	allowance                 messageAllowance
 	arrivalTime, responseTime time.Duration
 	// value is the part of a unary call's response that is sent from the store's memory.
@@ -129,10 +130,7 @@ func (b *readBatch) finishBatch(flushQueue *rpc.FlushQueue, barrierErr error) {
 			b.reads[index].failRequest(flushQueue, barrierErr)
 		}
 	} else {
-		for reads := range slices.Chunk(b.reads, maxReadsPerGroup) {
-			b.prefetchReads(reads)
-			b.answerReads(flushQueue, reads)
-		}
+		b.answerInGroups(flushQueue, b.reads)
 	}
 	for _, reservation := range b.reservations {
 		b.executor.pendingReads.releaseReservation(reservation)
@@ -142,6 +140,13 @@ func (b *readBatch) finishBatch(flushQueue *rpc.FlushQueue, barrierErr error) {
 		b.bodies = nil
 	}
 	*b = readBatch{reads: b.reads[:0], bodies: b.bodies[:0], reservations: b.reservations[:0]}
+}
+
+func (b *readBatch) answerInGroups(flushQueue *rpc.FlushQueue, reads []read) {
+	for group := range slices.Chunk(reads, maxReadsPerGroup) {
+		b.prefetchReads(group)
+		b.answerReads(flushQueue, group)
+	}
 }
 
 // prefetchReads overlaps the cache misses of the reads' callers, keys and responses. It follows the pointers from

@@ -162,8 +162,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])
 	version4Revision, revisionErr := wire.DecodeInt(sections[version4RevisionSection], 1)
 	changeHash, hashErr := wire.DecodeInt(sections[changeHashSection], 1)
-	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
-	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, hashErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, bucketErr, authErr, quotaErr, revisionErr, hashErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	if err := errors.Join(m.decodeRestoreState(sections[restoreSection]), m.restoreLockCalls(sections[lockCallSection])); err != nil {
@@ -174,6 +173,11 @@ func (m *Machine) Restore(image kv.Image) error {
 	logTime := time.Duration(binary.LittleEndian.Uint64(metadata[1:]))
 	storeImage := kv.Image{Metadata: remaining, Chunks: image.Chunks}
 	if err := m.restoreStore(storeImage, leases, quotas, &sections, logTime); err != nil {
+		return fmt.Errorf("restore state machine: %w", err)
+	}
+	// A read that waits for a numbered write must not find it applied before the store has it.
+	err := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
+	if err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)

@@ -95,7 +95,7 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 	if hasRoom {
 		log.offsets, log.data = append(log.offsets, uint32(len(log.data))), protowire.AppendBytes(log.data, outcome)
 	}
-	s.nextSequence++
+	s.nextSequence.Add(1)
 	s.lastUseTime = logTime
 	t.hash += s.secret
 }
@@ -107,7 +107,7 @@ func (t *Table) chargeOutcomes(s *Session, byteCount int) {
 
 // FindOutcome returns the outcome of an executed sequence, or nil if it was dropped. It is valid until RecordOutcome.
 func (s *Session) FindOutcome(sequence uint64) []byte {
-	log, distance := &s.outcomes, s.nextSequence-sequence
+	log, distance := &s.outcomes, s.nextSequence.Load()-sequence
 	if distance > log.getCount() {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,8 +42,9 @@ type account struct {
 
 // Session is the state of one proxy's writes.
 type Session struct {
-	id, secret   uint64
-	nextSequence uint64
+	id, secret uint64
+	// nextSequence is atomic for HasApplied.
+	nextSequence atomic.Uint64
 	lastUseTime  time.Duration
 	account      *account
 	// hasFences is set if the group of name has any.
@@ -57,7 +59,7 @@ type Session struct {
 
 // Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.
 type Table struct {
-	// mutex guards the changes of sessions and indexesByID against HasSession.
+	// mutex guards the changes of sessions and indexesByID against HasSession and HasApplied.
 	mutex        sync.RWMutex
 	sessions     []*Session
 	indexesByID  *slotindex.Index
@@ -90,7 +92,7 @@ func (t *Table) addSession(s *Session, userName string) {
 	}
 	s.account.sessionCount++
 	t.chargeOutcomes(s, cap(s.outcomes.data))
-	t.hash += s.secret*(s.nextSequence+1) + s.id
+	t.hash += s.secret*(s.nextSequence.Load()+1) + s.id
 	g := t.groups[s.name]
 	if g == nil {
 		g = &group{sessions: map[registration]*Session{}}
@@ -108,7 +110,7 @@ func (t *Table) removeSession(s *Session) {
 		delete(t.accounts, s.account.userName)
 	}
 	t.chargeOutcomes(s, -cap(s.outcomes.data))
-	t.hash -= s.secret*(s.nextSequence+1) + s.id
+	t.hash -= s.secret*(s.nextSequence.Load()+1) + s.id
 	siblings := t.groups[s.name].sessions
 	if delete(siblings, s.getRegistration()); len(siblings) == 0 {
 		for _, fence := range t.groups[s.name].fences {
@@ -169,8 +171,17 @@ func (t *Table) HasSession(number wire.WriteNumber) bool {
 	return t.FindSession(number) != nil
 }
 
+// HasApplied reports whether the effects of number are in the store. It is false once the session has ended.
+// Any goroutine may call it.
+func (t *Table) HasApplied(number wire.WriteNumber) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	s := t.FindSession(number)
+	return s != nil && number.Sequence < s.GetNextSequence()
+}
+
 // GetNextSequence returns the only sequence that apply may execute.
-func (s *Session) GetNextSequence() uint64 { return s.nextSequence }
+func (s *Session) GetNextSequence() uint64 { return s.nextSequence.Load() }
 
 // ExpireSessions must be called whenever log time advances.
 func (t *Table) ExpireSessions(previousTime, logTime time.Duration) {
@@ -207,7 +218,7 @@ func (t *Table) Encode() []byte {
 	data := binary.AppendUvarint(nil, t.lastID)
 	for _, s := range t.sortSessions() {
 		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, s.id), s.secret)
-		data = binary.AppendUvarint(binary.AppendUvarint(data, s.nextSequence), uint64(s.lastUseTime))
+		data = binary.AppendUvarint(binary.AppendUvarint(data, s.nextSequence.Load()), uint64(s.lastUseTime))
 		data = protowire.AppendString(protowire.AppendBytes(data, s.name[:]), s.account.userName)
 		data = protowire.AppendBytes(data, s.outcomes.getRetainedData())
 	}
@@ -219,7 +230,9 @@ func (t *Table) Restore(data []byte) error {
 	t.RemoveAll()
 	scanner := wire.Scanner{Remaining: data}
 	for t.lastID = scanner.ReadVarint(); len(scanner.Remaining) > 0; {
-		s := &Session{id: scanner.ReadVarint(), secret: scanner.ReadFixed64(), nextSequence: scanner.ReadVarint(), lastUseTime: time.Duration(scanner.ReadVarint())}
+		s := &Session{id: scanner.ReadVarint(), secret: scanner.ReadFixed64()}
+		s.nextSequence.Store(scanner.ReadVarint())
+		s.lastUseTime = time.Duration(scanner.ReadVarint())
 		copy(s.name[:], scanner.ReadBytes())
 		userName := string(scanner.ReadBytes())
 		var isValid bool

@@ -160,7 +160,9 @@ func (c *Channel) retryWrites(flushQueue *rpc.FlushQueue, isMatch func(*channelS
 	failExchanges(flushQueue, writes)
 }
 
-func isNumberedWrite(request Request) bool { return request.Number.SessionID != 0 }
+func isNumberedWrite(request Request) bool {
+	return request.Kind.IsWrite() && request.Number.SessionID != 0
+}
 
 // takeWaitingWritesLocked follows lost writes. A session then sends all its writes again, so the waiting copies would only precede the missing ones.
 func (c *Channel) takeWaitingWritesLocked(writes []Exchange) []Exchange {

@@ -21,6 +21,8 @@ type channelStream struct {
 	unansweredCount int
 	// uncheckedID is the first request that has not been found late.
 	uncheckedID uint64
+	// uncheckedDependentID is the same for the longer threshold of dependent reads.
+	uncheckedDependentID uint64
 	// unhedgedID is the first request that has not been found older than renewalHedgeDelay.
 	unhedgedID       uint64
 	responseTime     time.Duration
@@ -28,6 +30,8 @@ type channelStream struct {
 	isFlushScheduled bool
 	// renewalEndID follows the ID of the latest renewal while checkRenewals is scheduled, and is otherwise 0.
 	renewalEndID uint64
+	// independentEndID follows the ID of the latest request that waits for no write.
+	independentEndID uint64
 
 	// These fields belong to the goroutine that receives messages.
 	decoder  responseState
@@ -45,6 +49,8 @@ type pendingRequest struct {
 	isAnswered  bool
 	// isUnsupported means that the request was sent as a KindNoOp, because the upstream does not know its kind.
 	isUnsupported bool
+	// lacksDependency means that a dependent read was sent without its Number, for the same reason.
+	lacksDependency bool
 }
 
 func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
@@ -65,6 +71,12 @@ func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request 
 		request.Kind = KindNoOp
 		request.Body = nil
 		pending.isUnsupported = true
+	}
+	if !request.IsDependentRead() {
+		s.independentEndID = s.firstID + uint64(len(s.pending.getItems())) + 1
+	} else if s.upstream.GetVersion() < VersionCoordination {
+		request.Number = wire.WriteNumber{}
+		pending.lacksDependency = true
 	}
 	s.encoder.appendRequest(&request)
 	pending.pollerIndex = int32(flushQueue.GetShardIndex())
@@ -100,7 +112,12 @@ func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 	if s.encoder.requestCount == 0 {
 		return
 	}
-	s.pacer.recordMessage(flushQueue.ReadClock(), s.firstID+uint64(len(s.pending.getItems()))-1)
+	// The latency of a dependent read says little about its upstream, so the pacer times another if the message has one.
+	timedEndID := s.firstID + uint64(len(s.pending.getItems()))
+	if timedEndID-s.independentEndID < uint64(s.encoder.requestCount) {
+		timedEndID = s.independentEndID
+	}
+	s.pacer.recordMessage(flushQueue.ReadClock(), timedEndID-1)
 	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
 	s.publishIntervalLocked()
 }
@@ -194,6 +211,9 @@ func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue) error {
 		s.unansweredCount--
 		if request.isUnsupported {
 			explainUnsupportedCommand(response)
+		}
+		if request.lacksDependency {
+			*response = Response{Form: FormRetry}
 		}
 		if s.pacer.isSampled(answer.requestID) {
 			s.pacer.finishSample(flushQueue.ReadClock())

@@ -30,6 +30,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(encodeRequests(new(requestEncoder),
 		Request{Kind: KindRange, Caller: caller, Body: []byte("range")},
 		Request{Kind: KindPut, Caller: &Caller{}, Body: []byte("put")},
+		Request{Kind: KindRange, Caller: caller, Number: wire.WriteNumber{SessionID: 3, Sequence: 9}},
 		Request{Kind: KindTxn, Caller: caller, Number: wire.WriteNumber{SessionID: 3, Secret: 1 << 63, Sequence: 300, FirstUnanswered: 20}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		expected, err := new(requestDecoder).decodeMessage(nil, message)

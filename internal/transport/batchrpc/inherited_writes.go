@@ -15,6 +15,8 @@ func (s *Session) AwaitPredecessor() {
 	s.inheritedHoldCount++
 	s.startedCount.Add(1)
 	s.settledCount.Add(1)
+	s.conflicts.anyKeyCount.Store(1)
+	s.conflicts.allKeysCount.Store(1)
 }
 
 // InheritWrites follows AwaitPredecessor. The held calls continue once none of pending can take effect. It sends a no-op under each of their

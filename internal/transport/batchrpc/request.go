@@ -92,21 +92,29 @@ func (k Kind) IsWrite() bool { return k >= KindPut }
 
 // Request is one call. A message is a sequence of
 //
-//	Kind (varint) | handle (varint) | milliseconds until Deadline (varint), only with deadlineFlag | Number, only for a write | length (varint) | Body
+//	Kind (varint) | handle (varint) | milliseconds until Deadline (varint), only with deadlineFlag |
+//		Number, only for a write or with dependencyFlag | length (varint) | Body
 //	kindCaller | handle | length, Token | length, Host | ClientID | RequiresLeader | RequiresBarrier (varints)
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
 type Request struct {
 	Kind   Kind
 	Caller *Caller
+	// Number is that of a write. A read that has one may be executed only after that number has been applied.
 	Number wire.WriteNumber
 	Body   []byte
 	// Deadline is the monotonic time from which nobody waits for a read, or 0. The encoder and the decoder take the time that remains.
 	Deadline time.Duration
 }
 
-// deadlineFlag is added to a Kind.
-const deadlineFlag = 0x40
+// These flags are added to a Kind. dependencyFlag needs VersionCoordination.
+const (
+	deadlineFlag   = 0x40
+	dependencyFlag = 0x80
+)
+
+// IsDependentRead reports whether r is a read that must follow the write Number.
+func (r *Request) IsDependentRead() bool { return r.Kind.IsRead() && r.Number.SessionID != 0 }
 
 // HasExpired reports whether r should be answered with FormRetry instead of being executed.
 func (r *Request) HasExpired(now time.Duration) bool { return r.Deadline != 0 && now > r.Deadline }
@@ -137,13 +145,18 @@ func (e *requestEncoder) appendRequest(request *Request) {
 	if !isDefined {
 		handle = e.defineCaller(request.Caller)
 	}
-	if request.Deadline == 0 {
-		e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)), handle)
-	} else {
-		e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)|deadlineFlag), handle)
+	kind := uint64(request.Kind)
+	if request.Deadline != 0 {
+		kind |= deadlineFlag
+	}
+	if request.IsDependentRead() {
+		kind |= dependencyFlag
+	}
+	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, kind), handle)
+	if request.Deadline != 0 {
 		e.message = binary.AppendUvarint(e.message, uint64((request.Deadline + time.Millisecond - 1).Milliseconds()))
 	}
-	if request.Kind.IsWrite() {
+	if request.Kind.IsWrite() || request.IsDependentRead() {
 		e.message = wire.AppendWriteNumber(e.message, request.Number)
 	}
 	e.message = protowire.AppendBytes(e.message, request.Body)
@@ -186,7 +199,9 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 		if kind&deadlineFlag != 0 {
 			kind, deadline = kind-deadlineFlag, time.Duration(min(scanner.ReadVarint(), math.MaxUint32))*time.Millisecond
 		}
-		if !isKnownKind(kind) || handle >= uint64(len(d.callers)) {
+		isDependent := kind&dependencyFlag != 0
+		kind &^= dependencyFlag
+		if !isKnownKind(kind) || handle >= uint64(len(d.callers)) || isDependent && !Kind(kind).IsRead() {
 			return nil, errMalformed
 		}
 		if len(requests) == maxMessageRequests {
@@ -194,7 +209,7 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 		}
 		request := Request{Kind: Kind(kind), Caller: d.callers[handle], Deadline: deadline}
 		cacheline.PrefetchValue(request.Caller)
-		if request.Kind.IsWrite() {
+		if request.Kind.IsWrite() || isDependent {
 			request.Number = scanner.ReadWriteNumber()
 		}
 		request.Body = scanner.ReadBytes()

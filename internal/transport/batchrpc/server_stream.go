@@ -150,7 +150,8 @@ func (s *ServerStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte)
 		return
 	}
 	s.mutex.Lock()
-	if s.unansweredCount += len(requests); s.timedReadTime == 0 && len(requests) > 0 && requests[0].Kind == KindRange {
+	s.unansweredCount += len(requests)
+	if s.timedReadTime == 0 && len(requests) > 0 && requests[0].Kind == KindRange && !requests[0].IsDependentRead() {
 		s.timedReadID, s.timedReadTime = s.nextID, flushQueue.GetPollTime()-flushQueue.GetInputDelay()
 	}
 	s.mutex.Unlock()

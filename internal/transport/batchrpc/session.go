@@ -48,6 +48,7 @@ type Session struct {
 	// element of writes. No write below decidedCount can take effect any more. It lags behind settledCount until InheritWrites has finished.
 	startedCount, settledCount, decidedCount atomic.Uint64
 	writeRevision
+	conflicts conflictIndex
 
 	mutex sync.Mutex
 	// record is private memory until InheritWrites.
@@ -64,9 +65,10 @@ type Session struct {
 	writes    queue[*Write]
 	sentCount int
 	// generation counts the times that sentCount was reset. A FormRetry of an earlier generation is obsolete.
-	generation    uint64
-	resendDelay   time.Duration
-	deferredReads queue[deferredRead]
+	generation  uint64
+	resendDelay time.Duration
+	// inheritedReads wait for the writes of the former process.
+	inheritedReads []DeferredRead
 	// retainedOutcomes belong to writes that have left writes, in their order.
 	retainedOutcomes queue[*RetainedOutcome]
 	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
@@ -74,17 +76,6 @@ type Session struct {
 	// inheritedHoldCount counts the reasons for which a write of the former process can still take effect.
 	inheritedHoldCount               int
 	isRegistering, isResendScheduled bool
-}
-
-// DeferredRead is a read that waits for a write. It gets RunFlush when it may be sent, or FormRetry from FailCalls.
-type DeferredRead interface {
-	rpc.Flusher
-	Exchange
-}
-
-type deferredRead struct {
-	task          DeferredRead
-	requiredCount uint64
 }
 
 // WriteHandler receives the outcome of a write.
@@ -109,6 +100,8 @@ type Write struct {
 	request    Request
 	caller     Caller
 	ordinal    uint64
+	startTime  time.Duration
+	footprint  writeFootprint
 	isCanceled atomic.Bool
 
 	// The session's mutex guards the remaining fields. handler is nil once it has been called.
@@ -119,6 +112,8 @@ type Write struct {
 	isSettled                   bool
 	retainedOutcome             *RetainedOutcome
 	firstCopy                   writeCopy
+	// deferredReads wait until this write and all earlier ones are settled.
+	deferredReads []DeferredRead
 	// refusal is the result of checkWriteLocked when the write got its number.
 	refusal error
 }
@@ -145,7 +140,9 @@ func (s *Session) StartWrite(flushQueue *rpc.FlushQueue, request Request, handle
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.endIdleRegistrationLocked(flushQueue.GetPollTime())
+	write.startTime = s.lastWriteTime
 	write.ordinal = s.startedCount.Add(1) - 1
+	write.footprint = s.conflicts.recordWrite(&write.request, write.ordinal+1)
 	s.writes.pushItem(write)
 	handler.NotifyAbandoned(write)
 	s.sendWritesLocked(flushQueue)
@@ -169,41 +166,28 @@ func (s *Session) HasUnsettledWrite() bool {
 	return s.decidedCount.Load() < startedCount
 }
 
-// DeferRead is HasUnsettledWrite. If it returns true, task runs once no earlier write can take effect. A client
-// that gave up on a write thus learns its outcome from the next read, however late its cancellation is noticed.
-func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {
-	if !s.HasUnsettledWrite() {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isDeferred = s.HasUnsettledWrite(); isDeferred {
-		s.deferredReads.pushItem(deferredRead{task, s.startedCount.Load()})
-	}
-	return isDeferred
-}
-
 // FailCalls cancels all writes, answers them with err, and fails the deferred reads.
 func (s *Session) FailCalls(flushQueue *rpc.FlushQueue, err error) {
-	var reads []Exchange
 	var handlers []WriteHandler
 	s.mutex.Lock()
+	reads := s.inheritedReads
+	s.inheritedReads = nil
 	for _, write := range s.writes.getItems() {
+		reads = append(reads, write.deferredReads...)
+		write.deferredReads = nil
 		if write.handler != nil && !write.handler.AwaitsOutcome() {
 			write.Cancel()
 			handlers, write.handler = append(handlers, write.handler), nil
 		}
 	}
-	s.deferredReads.removePrefix(func(read deferredRead) bool {
-		reads = append(reads, read.task)
-		return true
-	})
 	s.mutex.Unlock()
 	response := NewErrorResponse(err)
 	for _, handler := range handlers {
 		handler.HandleResponse(flushQueue, &response)
 	}
-	failExchanges(flushQueue, reads)
+	for _, read := range reads {
+		read.HandleResponse(flushQueue, &Response{Form: FormRetry})
+	}
 }
 
 func (s *Session) sendWritesLocked(flushQueue *rpc.FlushQueue) {
@@ -325,20 +309,18 @@ func (s *Session) finishUpdate(flushQueue *rpc.FlushQueue, handlers []WriteHandl
 		if write.retainedOutcome != nil {
 			s.retainedOutcomes.pushItem(write.retainedOutcome)
 		}
+		if write.isSettled {
+			resumeReads(flushQueue, &write.deferredReads)
+		}
 		return write.isSettled
 	})
-	if settledCount := s.settledCount.Add(uint64(removedCount)); s.inheritedHoldCount == 0 {
+	settledCount := s.settledCount.Add(uint64(removedCount))
+	if s.inheritedHoldCount == 0 {
 		s.decidedCount.Store(settledCount)
+		resumeReads(flushQueue, &s.inheritedReads)
 	}
 	s.recordSettledLocked()
-	decidedCount := s.decidedCount.Load()
 	s.sentCount = max(s.sentCount-removedCount, 0)
-	s.deferredReads.removePrefix(func(read deferredRead) bool {
-		if read.requiredCount <= decidedCount {
-			flushQueue.Defer(read.task)
-		}
-		return read.requiredCount <= decidedCount
-	})
 	s.sendWritesLocked(flushQueue)
 	s.mutex.Unlock()
 	for _, handler := range handlers {

@@ -113,16 +113,8 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 		now-max(standby.findRequestLocked(standby.firstID).sendTime, c.resumeTime) > 2*max(c.lateThreshold, s.pacer.estimateLatency(now)) {
 		c.closeStandbyStreamLocked(flushQueue)
 	}
-	for s.uncheckedID = max(s.uncheckedID, s.firstID); ; s.uncheckedID++ {
-		request := s.findRequestLocked(s.uncheckedID)
-		if request == nil || now-max(request.sendTime, c.resumeTime) < c.lateThreshold {
-			break
-		}
-		if request.exchange != nil {
-			c.statistics.LateCount++
-			c.hedgeRequestLocked(flushQueue, request.exchange.GetRequest())
-		}
-	}
+	c.findLateRequestsLocked(flushQueue, &s.uncheckedID, c.lateThreshold, false)
+	c.findLateRequestsLocked(flushQueue, &s.uncheckedDependentID, c.lateThreshold+MaxDependencyWait, true)
 	c.hedgeRenewalsLocked(flushQueue)
 	if c.statistics.OldestAge = 0; s.unansweredCount > 0 {
 		c.statistics.OldestAge = now - s.findRequestLocked(s.firstID).sendTime
@@ -134,6 +126,27 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 		flushQueue.Defer(c.OnLateRequests)
 	}
 	c.scheduleLatenessCheckLocked(flushQueue)
+}
+
+// findLateRequestsLocked advances nextID over the requests of the current stream that are older than threshold.
+// It counts and hedges the dependent reads among them if selectsDependent, and otherwise all others.
+func (c *Channel) findLateRequestsLocked(
+	flushQueue *rpc.FlushQueue, nextID *uint64, threshold time.Duration, selectsDependent bool,
+) {
+	s := c.current
+	for *nextID = max(*nextID, s.firstID); ; *nextID++ {
+		request := s.findRequestLocked(*nextID)
+		if request == nil || flushQueue.GetPollTime()-max(request.sendTime, c.resumeTime) < threshold {
+			return
+		}
+		if request.exchange == nil {
+			continue
+		}
+		if late := request.exchange.GetRequest(); late.IsDependentRead() == selectsDependent {
+			c.statistics.LateCount++
+			c.hedgeRequestLocked(flushQueue, late, *nextID)
+		}
+	}
 }
 
 // hedgeRenewalsLocked copies the renewals that have waited for renewalHedgeDelay. A proxy that is cut off from its upstreams still passes probes for a while.
@@ -151,12 +164,12 @@ func (c *Channel) hedgeRenewalsLocked(flushQueue *rpc.FlushQueue) {
 }
 
 // hedgeRequestLocked copies only reads. A copy of a write could be executed twice, and a renewal has more time.
-func (c *Channel) hedgeRequestLocked(flushQueue *rpc.FlushQueue, request Request) {
+func (c *Channel) hedgeRequestLocked(flushQueue *rpc.FlushQueue, request Request, requestID uint64) {
 	unspentCount := min(c.statistics.StartedCount-c.spentCount, maxHedgeBurst*requestsPerHedge)
 	if c.standby == nil || !request.Kind.IsRead() || unspentCount < requestsPerHedge {
 		return
 	}
 	c.spentCount = c.statistics.StartedCount - unspentCount + requestsPerHedge
 	c.statistics.HedgedCount++
-	c.useStandbyStreamLocked(flushQueue).appendRequestLocked(flushQueue, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
+	c.useStandbyStreamLocked(flushQueue).appendRequestLocked(flushQueue, request, pendingRequest{origin: c.current, originID: requestID})
 }

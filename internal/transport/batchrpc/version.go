@@ -14,7 +14,7 @@ type Version int64
 const (
 	// VersionDeadlines has the deadlines of reads and compact responses. Releases 0.3 and 0.4 state it.
 	VersionDeadlines Version = 2
-	// VersionCoordination is that of release 0.5.
+	// VersionCoordination is that of release 0.5. It has the commands, and reads that depend on a write.
 	VersionCoordination Version = 3
 	// CurrentVersion is the newest version that this program supports.
 	CurrentVersion = VersionCoordination

@@ -1,0 +1,28 @@
+# A read follows only the writes that can change it
+
+**Problem.** Since [a timed-out write took effect after a read](read-after-timed-out-write.md), each read waited in its proxy for the responses to all earlier writes.
+A rack proxy always has one in flight, so a read took a write and then a read: 15.5 ms instead of 7 behind a round trip of 2.8 ms.
+
+**Decision.**
+
+1. The session records what each write can change (`write_conflicts.go`). A read looks up the latest conflicting write: a key in a hash table without a lock, a range by comparing up to 256 writes.
+2. The read is sent at once, with that write's session and number. The replica runs it when its barrier has passed and that number is applied, so both waits overlap. One number suffices, because apply executes a session's writes in order.
+3. After 20 ms the replica answers `FormRetry`, and the read waits for the write's response as before. The same answer replaces that of a 0.4 upstream, which got the read without its number. So a lost write, an ended session and a mixed path share one fallback.
+
+| Rejected | Reason |
+|---|---|
+| Only step 1 | Hot keys always have a write in flight. A prototype restored the p50, but hardly the p99 |
+| Only step 2, with the latest write | Every read would wait for a sync, so a slow disk would set the p99 of all reads |
+| Sending the read behind the write on its stream | Reads would move to the leader, and a refused copy breaks that order |
+| No limit on the replica | The wait would be part of the latency of the reads' window, which [shrank it](proxy-simulation.md#the-remaining-late-calls) without shortening any write |
+| Telling contenders from data by the state | The proxy has no state, and a key can become a contender before the write is applied |
+
+**What a write can change.** Apply changes more than the named keys: a delete grants the next contender, ends a group, removes a guard, and returns a queue item.
+So a key that has the form of a contender or an item conflicts with every read, as does each coordination command. `jobs/123` has that form, and its writes delay all reads by less than a commit.
+One effect is not covered: a put that takes the lease from a try-lock can grant a group, whose contenders of *other* names a range does not wait for. A grant can follow its cause by several entries anyway.
+
+A dependent read is late, and hedged, 20 ms later than another. It is not timed by the pacer or the load meter, because its latency is that of the commit.
+A snapshot now restores the sessions after the store. Otherwise a number would look applied while the store was still old.
+
+**Tests.** `TestRandomSeedsWithSeveralKeys` gives each simulated host four keys, ranges, and replicas of 0.4. It catches four deliberate bugs (`go run ./test/mutation -run 'dependent read'`), and `TestReadWaitsForWriteOnlyIfItHasTheSameKey` a fifth in the real replica.
+`TestReadConflictsOnlyWithWritesThatCanChangeIt` has the table of conflicts.
