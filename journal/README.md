@@ -265,6 +265,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
+| [reads-without-quorum](reads-without-quorum.md) | A proxy refused serializable reads without a quorum |
 | [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |

@@ -41,6 +41,8 @@ type upstreamState struct {
 	clockOffset atomic.Int64
 	// formerClusterID is route.Router.FormerClusterID.
 	formerClusterID atomic.Uint64
+	// isRolledBack is route.Router.IsRolledBack.
+	isRolledBack atomic.Bool
 	// failureTime is that of the latest failCalls. Only the routing uses it.
 	failureTime time.Duration
 	// unavailableError means that the call was not sent. It names the last failure.
@@ -96,6 +98,10 @@ func (p *Proxy) getRefusal(requiresLeader bool) error {
 func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Router) {
 	p.outage.Store(int64(router.Outage))
 	p.lateThreshold.Store(int64(router.LateThreshold))
+	p.isRolledBack.Store(router.IsRolledBack())
+	if router.Outage == 0 {
+		p.staleReads.closeLink()
+	}
 	p.formerClusterID.Store(router.FormerClusterID)
 	p.probeTime.Store(int64(router.Active.GetPendingProbeTime()))
 	if p.clockOffset.Swap(int64(router.ClockOffset)) != int64(router.ClockOffset) {

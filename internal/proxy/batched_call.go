@@ -130,6 +130,9 @@ func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batch
 	if c.caller.RequiresBarrier {
 		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
 	}
+	if c.isWrite {
+		c.proxy.readFences.recordWrite(c.caller.Token)
+	}
 	c.proxy.recordHeader(&response.Header)
 	parts := messagePool.Get().(*messageParts)
 	*parts = messageParts{response.AppendPrefix(parts[0][:0], c.key), response.Body, response.GetSuffix()}

@@ -76,7 +76,7 @@ type forwardedCall struct {
 	dedicatedCost                        int
 	dedicatedClient                      budget.ClientPath
 	streamCount, tokenReplacementCount   int
-	isInChangeQueue                      bool
+	isInChangeQueue, hasTriedStaleRead   bool
 	isWrite, isSerializable, isPointRead bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
@@ -147,6 +147,7 @@ func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 		c.startAttempt(flushQueue)
 	case c.isWrite:
 		c.enterLane(flushQueue, c.proxy.writes)
+	case c.tryStaleRead(flushQueue):
 	case c.fitsBatch():
 		c.queued.Class = flow.ClassUnordered
 		c.enterLane(flushQueue, c.proxy.getReadLane(flushQueue))
@@ -192,6 +193,13 @@ func (c *forwardedCall) tryReserveDedicatedCall() bool {
 	}
 	c.dedicatedCost = cost
 	return true
+}
+
+func (c *forwardedCall) releaseDedicatedCost() {
+	if c.dedicatedCost != 0 {
+		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
+		c.dedicatedCost = 0
+	}
 }
 
 // startAttempt orders the call among the proxy's writes, unless it skips them.
@@ -276,6 +284,9 @@ func (c *forwardedCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 
 // retryCall follows an attempt that no upstream could serve.
 func (c *forwardedCall) retryCall(flushQueue *rpc.FlushQueue) {
+	if c.tryStaleRead(flushQueue) {
+		return
+	}
 	if err := c.proxy.checkAvailability(c.caller.RequiresLeader); err != nil {
 		c.failCall(flushQueue, err)
 	} else {
@@ -325,9 +336,8 @@ func (c *forwardedCall) failCall(flushQueue *rpc.FlushQueue, err error) {
 
 // releaseCall is the last use of c.
 func (c *forwardedCall) releaseCall(flushQueue *rpc.FlushQueue) {
-	if c.returnCredit(flushQueue); c.dedicatedCost != 0 {
-		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
-	}
+	c.returnCredit(flushQueue)
+	c.releaseDedicatedCost()
 	if c.isInChangeQueue {
 		c.proxy.changes.finishCall(flushQueue)
 	}

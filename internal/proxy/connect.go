@@ -126,26 +126,12 @@ func (p *Proxy) connectDataLink(ctx context.Context, target route.Endpoint, poll
 func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIndex int) (*link, time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	var tlsConfig *tls.Config
-	if p.options.BuildTLSConfig != nil {
-		tlsConfig = p.options.BuildTLSConfig(target.Name)
-	}
-	conn, err := rpc.Dial(ctx, target.Address, rpc.ClientOptions{
-		TLSConfig:             tlsConfig,
-		Poller:                p.options.Pollers.GetPollers()[pollerIndex],
-		MaxMessageBytes:       math.MaxInt32,
-		StreamWindowBytes:     streamWindowBytes,
-		KeepaliveInterval:     keepaliveInterval,
-		KeepaliveTimeout:      keepaliveTimeout,
-		AcknowledgmentTimeout: acknowledgmentTimeout,
-		PingIntervalBytes:     pingIntervalBytes,
-		HasReadPriority:       true,
-	})
+	l, err := p.dialLink(ctx, target, pollerIndex, math.MaxInt32)
 	if err != nil {
 		return nil, 0, err
 	}
-	l, startTime := newLink(conn, p.options.Pollers.GetPollers()[pollerIndex].GetExecutor()), clock.ReadMonotonic()
-	response, err := conn.CallAndWait(ctx, probeMethod, nil)
+	startTime := clock.ReadMonotonic()
+	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
 	if err == nil {
 		l.status, err = batchrpc.DecodeStatus(response)
 	}
@@ -158,6 +144,31 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 		return nil, 0, fmt.Errorf("probe %s: %w", target.Address, err)
 	}
 	return l, latency, nil
+}
+
+// dialLink returns a link without a status.
+func (p *Proxy) dialLink(
+	ctx context.Context, target route.Endpoint, pollerIndex, maxMessageBytes int,
+) (*link, error) {
+	var tlsConfig *tls.Config
+	if p.options.BuildTLSConfig != nil {
+		tlsConfig = p.options.BuildTLSConfig(target.Name)
+	}
+	conn, err := rpc.Dial(ctx, target.Address, rpc.ClientOptions{
+		TLSConfig:             tlsConfig,
+		Poller:                p.options.Pollers.GetPollers()[pollerIndex],
+		MaxMessageBytes:       maxMessageBytes,
+		StreamWindowBytes:     streamWindowBytes,
+		KeepaliveInterval:     keepaliveInterval,
+		KeepaliveTimeout:      keepaliveTimeout,
+		AcknowledgmentTimeout: acknowledgmentTimeout,
+		PingIntervalBytes:     pingIntervalBytes,
+		HasReadPriority:       true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newLink(conn, p.options.Pollers.GetPollers()[pollerIndex].GetExecutor()), nil
 }
 
 // findReplica returns a new link to the first of endpoints that proves to be a replica of the proxy's

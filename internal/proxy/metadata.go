@@ -48,17 +48,22 @@ type methodCache struct {
 	pairs []string
 }
 
-// getMethod returns the upstream method for a call to path, with token and the call's other metadata.
-func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*rpc.Method, error) {
+// getMethod returns the upstream method for a call to path, with token, the call's other metadata, and the
+// keys and values of extraPairs.
+func (c *methodCache) getMethod(
+	path string, info rpc.CallInfo, token string, extraPairs ...string,
+) (*rpc.Method, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pairs = append(c.pairs[:0],
 		wire.ProxiedMetadataKey, "true", separateMetadataKey, rpc.FormatClientPath(rpc.GetClientPath(info)),
 		rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info),
 	)
+	c.pairs = append(c.pairs, extraPairs...)
 	info.VisitMetadata(func(key, value string) {
 		switch key {
-		case wire.ProxiedMetadataKey, wire.OriginMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:
+		case wire.ProxiedMetadataKey, wire.OriginMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC,
+			rpctypes.TokenFieldNameSwagger, wire.MinRevisionMetadataKey:
 		default:
 			c.pairs = append(c.pairs, key, value)
 		}

@@ -83,6 +83,7 @@ type Proxy struct {
 	// reads has a lane for each poller. One lane carries all writes, in order.
 	reads         []*lane
 	separateReads separateLanes
+	staleReads    staleReads
 	writes        *lane
 	renewals      batchrpc.Channel
 	tickets       ticketSources
@@ -124,6 +125,8 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
 	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
+	p.staleReads.proxy = p
+	p.staleReads.slots = make(chan struct{}, maxStaleReads)
 	p.initializeState()
 	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(drawRandom()>>1), map[string][]string{}, rpc.NewWakeSignal()
 	p.order.executor, p.order.suspended = executors[0], map[uint64]*silentClient{}

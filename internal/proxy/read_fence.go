@@ -42,20 +42,13 @@ func newReadFences() *readFences {
 
 // holdRead reports whether c must wait for a fence. If so, it starts a new attempt afterwards. Only the first proxy holds a read. f may be nil.
 func (f *readFences) holdRead(flushQueue *rpc.FlushQueue, c *forwardedCall) bool {
-	if f == nil || !c.method.isRepeatable || c.method.isSerial {
-		return false
-	}
 	token := c.caller.Token
-	if _, hasPassed := f.passedTokens.Load(token); hasPassed || c.client.HasMetadata(wire.ProxiedMetadataKey) {
+	if !c.method.isRepeatable || c.method.isSerial || f.hasPassed(token) || c.client.HasMetadata(wire.ProxiedMetadataKey) {
 		return false
 	}
 	userName := auth.PeekUserName(token)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.fencedUsers[userName] {
-		f.passTokenLocked(token)
-		return false
-	}
 	fence := f.pendingByUser[userName]
 	if fence == nil {
 		fence = &readFence{fences: f, userName: userName, token: token}
@@ -64,6 +57,33 @@ func (f *readFences) holdRead(flushQueue *rpc.FlushQueue, c *forwardedCall) bool
 	}
 	fence.reads = append(fence.reads, c)
 	return true
+}
+
+// hasPassed reports whether the reads of token need no further fence.
+func (f *readFences) hasPassed(token string) bool {
+	if f == nil {
+		return true
+	}
+	if _, hasPassed := f.passedTokens.Load(token); hasPassed {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	hasPassed := f.fencedUsers[auth.PeekUserName(token)]
+	if hasPassed {
+		f.passTokenLocked(token)
+	}
+	return hasPassed
+}
+
+// recordWrite follows a successful write with token, which has the effect of a fence.
+func (f *readFences) recordWrite(token string) {
+	if !f.hasPassed(token) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.passTokenLocked(token)
+		f.fencedUsers[auth.PeekUserName(token)] = true
+	}
 }
 
 func (f *readFences) passTokenLocked(token string) {

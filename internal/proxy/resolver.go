@@ -77,6 +77,7 @@ func (p *Proxy) maintainEndpoints(ctx context.Context) {
 				endpoints[index].MemberAddress = member.Name
 			}
 		}
+		p.staleReads.setEndpoints(endpoints)
 		p.routing.postInput(func(*rpc.FlushQueue) { p.routing.router.SetEndpoints(endpoints) })
 		// The second resolution discovers the leader.
 		if resolutionCount > 0 {

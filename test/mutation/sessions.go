@@ -117,6 +117,11 @@ var sessionMutations = []mutation{
 		suite{packagePath: "./internal/proxy", testPattern: "ReadWaitsForUnconfirmedWrite"},
 	},
 	{
+		"serializable read without a quorum misses a write", "internal/service/access/access.go",
+		"exists && storeRevision >= minRevision", "exists && minRevision >= 0",
+		suite{packagePath: "./test/proxy", testPattern: "MissesNoAcknowledgedWrite"},
+	},
+	{
 		"restarted proxy does not fence its previous run", "internal/state/session/group.go",
 		"if !s.hasFences {", "if true {",
 		proxySeeds,

@@ -17,6 +17,9 @@ func (e *RollbackError) Error() string {
 	return fmt.Sprintf("%v; this proxy serves nothing until that restore, or its own restart", e.Refusal)
 }
 
+// IsRolledBack reports whether the cluster ClusterID has lost a revision that the proxy has seen.
+func (r *Router) IsRolledBack() bool { return r.rollback != nil }
+
 // recordRollback leaves the cluster for good, because its new changes soon pass the missing revision.
 func (r *Router) recordRollback(refused *Upstream, rollback *RollbackError) {
 	refused.isGone = true

@@ -239,4 +239,11 @@ func (c *Control) CheckRootAccess(info rpc.CallInfo) error {
 
 // MaySkipBarrier is false for a serializable read that a proxy sends outside a batch. It must see that proxy's
 // writes, and the proxy passes a large response on before it could compare the revision.
-func MaySkipBarrier(info rpc.CallInfo) bool { return !info.HasMetadata(wire.ProxiedMetadataKey) }
+// A read that states the revision of those writes may skip the barrier if storeRevision has reached it.
+func MaySkipBarrier(info rpc.CallInfo, storeRevision int64) bool {
+	if !info.HasMetadata(wire.ProxiedMetadataKey) {
+		return true
+	}
+	minRevision, exists := wire.GetMinRevision(info)
+	return exists && storeRevision >= minRevision
+}

@@ -96,7 +96,8 @@ func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (
 	if err := s.backend.Node.AdmitCall(s.stream); err != nil {
 		return auth.Identity{}, err
 	}
-	if identity, err := s.backend.Access.IdentifyCaller(s.stream); err == nil && request.IsSerializable && access.MaySkipBarrier(s.stream) {
+	maySkipBarrier := request.IsSerializable && access.MaySkipBarrier(s.stream, s.backend.Node.Store.GetRevision())
+	if identity, err := s.backend.Access.IdentifyCaller(s.stream); err == nil && maySkipBarrier {
 		return identity, nil
 	}
 	caller, err := s.backend.Access.ConfirmCall(s.ctx)

@@ -108,7 +108,8 @@ func (e *Executor) admitRead(flushQueue *rpc.FlushQueue, r *read, checkErr error
 
 // needsBarrier is false for a serializable read whose caller the local auth state accepts.
 func (e *Executor) needsBarrier(r *read) bool {
-	if !r.isSerializable || r.stream != nil && r.Caller.RequiresBarrier || !access.MaySkipBarrier(r.getCaller()) {
+	if !r.isSerializable || r.stream != nil && r.Caller.RequiresBarrier ||
+		!access.MaySkipBarrier(r.getCaller(), e.node.Store.GetRevision()) {
 		return true
 	}
 	_, err := e.access.IdentifyCaller(r.getCaller())

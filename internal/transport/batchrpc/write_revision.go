@@ -22,6 +22,9 @@ type writeRevision struct {
 // had no header, no replica has that revision.
 func (r *writeRevision) GetWriteRevision() int64 { return r.bound.Load() }
 
+// HasWriteRevision reports whether any replica can have the result of GetWriteRevision.
+func (r *writeRevision) HasWriteRevision() bool { return r.bound.Load() < unknownRevision }
+
 // LowerWriteRevision records the revision of a linearizable read that was sent after GetWriteRevision returned previousBound.
 func (r *writeRevision) LowerWriteRevision(previousBound, readRevision int64) {
 	r.bound.CompareAndSwap(previousBound, min(previousBound, readRevision))
