@@ -29,10 +29,7 @@ func (s *scheduler) hasBurst() bool {
 }
 
 // getUnreadBytes returns 0 after an error.
-func (s *Socket) getUnreadBytes() int32 {
-	unreadBytes, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
-	return int32(unreadBytes)
-}
+func (s *Socket) getUnreadBytes() int32 { return s.readByteCount(unix.SIOCINQ) }
 
 // HasUnreadInput reports whether the kernel holds input that the poller has not read.
 func (s *Socket) HasUnreadInput() bool { return s.getUnreadBytes() > 0 }

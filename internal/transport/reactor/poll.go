@@ -1,9 +1,9 @@
 package reactor
 
 import (
-	"errors"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,9 +29,12 @@ func pollSocket(socket net.Conn, events int16) bool {
 
 func pollDescriptor(descriptor uintptr, events int16) bool {
 	for {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
-		if !errors.Is(err, unix.EINTR) {
-			return readyCount > 0
+		request, timeout := unix.PollFd{Fd: int32(descriptor), Events: events}, unix.Timespec{}
+		// It bypasses the scheduler, as callSocket does.
+		_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		if errno != unix.EINTR {
+			return request.Revents != 0
 		}
 	}
 }

@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,9 +13,27 @@ type TCPProgress struct {
 	HasUnacknowledgedOutput          bool
 }
 
+// readTCPInfo bypasses the scheduler, as callSocket does. An ordinary system call wakes the runtime's sysmon thread
+// in a mostly idle process, which then sleeps in steps of 20 µs.
+func (s *Stream) readTCPInfo() (info unix.TCPInfo, err error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return info, errno
+	}
+	return info, nil
+}
+
+// readByteCount returns the result of the ioctl request, or 0 after an error. It bypasses the scheduler too.
+func (s *Stream) readByteCount(request uintptr) (byteCount int32) {
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), request, uintptr(unsafe.Pointer(&byteCount)))
+	return byteCount
+}
+
 // ReadTCPProgress fails for a Unix socket.
 func (s *Stream) ReadTCPProgress() (TCPProgress, error) {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.readTCPInfo()
 	if err != nil {
 		return TCPProgress{}, err
 	}
@@ -40,12 +59,12 @@ type OutputState struct {
 // ReadOutputState returns the zero value for a Unix socket.
 func (s *Stream) ReadOutputState() (state OutputState) {
 	const stateOpen = 0
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.readTCPInfo()
 	if err != nil {
 		return state
 	}
-	state.QueuedBytes, _ = unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // It is 0 after an error.
-	state.QueueingDelay = getQueueingDelay(info)
+	state.QueuedBytes = int(s.readByteCount(unix.SIOCOUTQ))
+	state.QueueingDelay = getQueueingDelay(&info)
 	state.UnsentBytes, state.AcknowledgedBytes = int(info.Notsent_bytes), info.Bytes_acked
 	if info.Unacked == 0 {
 		state.IsReceiverFull = info.Snd_wnd < min(info.Notsent_bytes, info.Snd_mss)
@@ -74,13 +93,13 @@ type PacketCounts struct {
 
 // ReadPacketCounts returns the zero value for a Unix socket, and if the kernel does not count deliveries.
 func (s *Stream) ReadPacketCounts() PacketCounts {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.readTCPInfo()
 	if err != nil || info.Delivered == 0 {
 		return PacketCounts{}
 	}
 	inFlightCount := info.Unacked - info.Sacked - info.Lost + info.Retrans
 	return PacketCounts{
 		SentCount: info.Data_segs_out, LostCount: info.Data_segs_out - info.Delivered - inFlightCount,
-		ReceivedCount: info.Data_segs_in, OutOfOrderCount: info.Rcv_ooopack, QueueingDelay: getQueueingDelay(info),
+		ReceivedCount: info.Data_segs_in, OutOfOrderCount: info.Rcv_ooopack, QueueingDelay: getQueueingDelay(&info),
 	}
 }
