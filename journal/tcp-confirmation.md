@@ -10,6 +10,7 @@ A Unix socket keeps its PINGs. [tcp-pings.patch](experiments/tcp-pings.patch) re
 That promise still needs a look at the socket *after* the write has taken its position, because another poller may have read a later call since the socket was read.
 Slow connections had that check, as a further iteration of the poller with a read and a `poll`, for which all later calls queued.
 Now one `poll` on the socket's own poller confirms the write at once if the kernel holds no input. Only a socket with input takes the longer path.
+The connection's further writes share that `poll` until another connection makes a call, which took it from 8% of a saturated proxy to 2.5%.
 
 **Tests of the withdrawn behavior.**
 

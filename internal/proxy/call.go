@@ -241,7 +241,7 @@ func (c *forwardedCall) startRead(flushQueue *rpc.FlushQueue) {
 	c.conflictCount = session.FindConflict(c.GetRequest())
 	isNumbered := false
 	if c.conflictCount != 0 && c.lane != nil && c.stream == nil {
-		maxWriteAge := max(time.Duration(c.proxy.lateThreshold.Load()), batchrpc.MaxDependencyWait)
+		maxWriteAge := time.Duration(c.proxy.lateThreshold.Load()) + batchrpc.MaxDependencyWait
 		c.dependency, isNumbered = session.GetWriteNumber(c.conflictCount, flushQueue.GetPollTime()-maxWriteAge)
 	}
 	if isNumbered || !session.DeferRead(c, c.conflictCount) {

@@ -36,9 +36,14 @@ type callOrder struct {
 	executor rpc.Executor
 	// callCount is the number of calls that have a position, including one that is being started.
 	callCount atomic.Int64
+	// drainedClientID is a TCP connection that had no unread input after the latest call of any other, or 0.
+	// Its changes need no further confirmation: a later call can only follow a cancellation that arrived since.
+	drainedClientID atomic.Uint64
 
 	mutex     sync.Mutex
 	positions []*position
+	// spare is a position that nothing refers to, or nil.
+	spare *position
 	// suspended holds the changes that have lost their positions, by connection. A connection
 	// that is present takes no position for a change until it has answered.
 	suspended           map[uint64]*silentClient
@@ -62,6 +67,8 @@ type position struct {
 	// lostCount is the number of the call's earlier positions.
 	lostCount                         int
 	isConfirmed, skipsPing, isOverTCP bool
+	// hasWaited means that a connection may still refer to the position.
+	hasWaited bool
 }
 
 // hasCalls reports whether any call has a position.
@@ -85,13 +92,41 @@ func (o *callOrder) hasChangesLocked() bool {
 
 // addCall leads to c.startInOrder, or refuses c.
 func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
+	o.recordClient(c.caller.ClientID)
 	if !c.method.needsConfirmation() && !o.hasCalls() {
 		c.startInOrder(flushQueue)
 		return
 	}
 	o.mutex.Lock()
-	o.takePositionLocked(flushQueue, &position{call: c, firstTick: o.tickCount, blockingTicks: minBlockingTicks, isOverTCP: c.caller.Host != ""})
+	p := o.spare
+	o.spare = nil
+	if p == nil {
+		p = new(position)
+	}
+	*p = position{call: c, firstTick: o.tickCount, blockingTicks: minBlockingTicks, isOverTCP: c.caller.Host != ""}
+	o.takePositionLocked(flushQueue, p)
 	o.startCallsAndUnlock(flushQueue)
+}
+
+// recordClient precedes each call of clientID that takes a position, or that finds no other call with one.
+func (o *callOrder) recordClient(clientID uint64) {
+	if drainedID := o.drainedClientID.Load(); drainedID != 0 && drainedID != clientID {
+		o.drainedClientID.Store(0)
+	}
+}
+
+// isDrainedLocked reports whether the TCP connection of p holds no cancellation that precedes an earlier call.
+func (o *callOrder) isDrainedLocked(flushQueue *rpc.FlushQueue, p *position) bool {
+	if p.clientID != 0 && o.drainedClientID.Load() == p.clientID {
+		return true
+	}
+	// The store precedes the check, so that a call that arrives after the check clears it.
+	o.drainedClientID.Store(p.clientID)
+	isDrained := rpc.IsInputDrained(flushQueue, p.call.client)
+	if !isDrained {
+		o.drainedClientID.Store(0)
+	}
+	return isDrained
 }
 
 func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) {
@@ -99,7 +134,10 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) 
 	p.order, p.clientID, p.startTick = o, c.caller.ClientID, o.tickCount
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
-	p.isConfirmed = !c.method.needsConfirmation() || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
+	o.recordClient(p.clientID)
+	p.isConfirmed = !c.method.needsConfirmation() || p.isOverTCP && o.isDrainedLocked(flushQueue, p) ||
+		!rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
+	p.hasWaited = !p.isConfirmed
 	if o.suspended[p.clientID] != nil && !p.isConfirmed {
 		o.suspendLocked(p)
 	} else {
@@ -148,14 +186,28 @@ func (o *callOrder) startCallsAndUnlock(flushQueue *rpc.FlushQueue) {
 	}
 	o.isStarting = true
 	for len(o.positions) > 0 && o.positions[0].isConfirmed {
-		c := o.positions[0].call
-		o.positions[0], o.positions = nil, o.positions[1:]
+		c := o.takeFirstLocked()
 		o.mutex.Unlock()
 		c.startInOrder(flushQueue)
 		o.callCount.Add(-1)
 		o.mutex.Lock()
 	}
 	o.isStarting = false
+}
+
+// takeFirstLocked allocates nothing while each call is confirmed at once.
+func (o *callOrder) takeFirstLocked() *forwardedCall {
+	first := o.positions[0]
+	o.positions[0] = nil
+	if len(o.positions) == 1 {
+		o.positions = o.positions[:0]
+	} else {
+		o.positions = o.positions[1:]
+	}
+	if !first.hasWaited {
+		o.spare = first
+	}
+	return first.call
 }
 
 func (o *callOrder) scheduleTickLocked(flushQueue *rpc.FlushQueue) {

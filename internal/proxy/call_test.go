@@ -49,3 +49,17 @@ func TestReadWaitsForUnconfirmedWrite(t *testing.T) {
 		t.Errorf("%d calls have a position, expected the write and the read", len(order.positions))
 	}
 }
+
+// A socket that was drained before another connection's call may since have received a cancellation.
+func TestCallOfOtherConnectionEndsKnowledgeOfDrainedSocket(t *testing.T) {
+	order := &callOrder{positions: []*position{{}}}
+	order.callCount.Store(1)
+	order.drainedClientID.Store(1)
+	write := &position{call: &forwardedCall{}, clientID: 1}
+	for _, readerID := range []uint64{1, 2} {
+		order.addCall(nil, &forwardedCall{method: rangeMethod, caller: batchrpc.Caller{ClientID: readerID}})
+		if isDrained := order.isDrainedLocked(nil, write); isDrained != (readerID == write.clientID) {
+			t.Errorf("after a read of connection %d, isDrained is %t for connection 1", readerID, isDrained)
+		}
+	}
+}

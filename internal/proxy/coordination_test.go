@@ -20,7 +20,10 @@ func (r *confirmationRecorder) ConfirmClient(*rpc.FlushQueue, rpc.Flusher, bool)
 }
 
 func TestOnlyCommandsWithoutEpochAreConfirmed(t *testing.T) {
-	unconfirmedNames := []string{"Acquire", "Release", "Proclaim", "Transfer", "RaiseEpoch", "ListContenders"}
+	unconfirmedNames := []string{
+		"Acquire", "AcquireAll", "AcquireAny", "Claim", "Complete", "Release", "Proclaim", "Transfer", "RaiseEpoch",
+		"ListContenders", "ListQueues",
+	}
 	for _, m := range listCoordinationMethods() {
 		order := &callOrder{positions: []*position{{}}}
 		order.callCount.Store(1)

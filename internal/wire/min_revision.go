@@ -8,6 +8,10 @@ const MinRevisionMetadataKey = "quorate-min-revision"
 
 // GetMinRevision returns the value of MinRevisionMetadataKey.
 func GetMinRevision(call interface{ GetMetadata(key string) string }) (revision int64, exists bool) {
-	revision, err := strconv.ParseInt(call.GetMetadata(MinRevisionMetadataKey), 10, 64)
+	text := call.GetMetadata(MinRevisionMetadataKey)
+	if text == "" {
+		return 0, false
+	}
+	revision, err := strconv.ParseInt(text, 10, 64)
 	return revision, err == nil
 }

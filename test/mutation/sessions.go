@@ -88,7 +88,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its client is confirmed", "internal/proxy/call_order.go",
-		"!c.method.needsConfirmation() || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)", "true",
+		"p.isConfirmed = !c.method.needsConfirmation() ||", "p.isConfirmed = true ||",
 		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{

@@ -16,7 +16,10 @@ const otherClusterPrefix = NotProposedText + ": the endpoint belongs to cluster 
 
 // CheckClusterID returns a refusal unless expectedID, the value of ClusterIDMetadataKey, is empty or names clusterID.
 func CheckClusterID(expectedID string, clusterID uint64) error {
-	if parsedID, err := strconv.ParseUint(expectedID, 16, 64); expectedID == "" || err == nil && parsedID == clusterID {
+	if expectedID == "" {
+		return nil
+	}
+	if parsedID, err := strconv.ParseUint(expectedID, 16, 64); err == nil && parsedID == clusterID {
 		return nil
 	}
 	return status.Errorf(codes.Unavailable, "%s%x, expected cluster %.16s", otherClusterPrefix, clusterID, expectedID)

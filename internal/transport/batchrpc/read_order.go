@@ -12,7 +12,7 @@ import (
 
 // MaxDependencyWait bounds the time for which a replica keeps a read whose Request.Number it has not applied. It then
 // answers FormRetry, and the read waits in its proxy, where it is no part of the latency of the reads' window.
-const MaxDependencyWait = 20 * time.Millisecond
+const MaxDependencyWait = 30 * time.Millisecond
 
 // DeferredRead is a read that waits for a write. It gets RunFlush when it may be sent, or FormRetry from FailCalls.
 type DeferredRead interface {

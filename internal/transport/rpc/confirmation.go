@@ -22,7 +22,7 @@ type Confirmer interface {
 	// ConfirmClient defers task once the connection has ended, or has delivered all that the client had queued by now.
 	// If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
 	// Over TCP, or if skipsPing, it covers only the input that has arrived.
-	// It returns false, and drops task, if a wait would reveal nothing more than IsAbandoned does now.
+	// It returns false, and drops task, if the call has ended or its transport cannot confirm it.
 	ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool)
 }
 
@@ -30,6 +30,13 @@ type Confirmer interface {
 func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher, skipsPing bool) (isStarted bool) {
 	confirmer, canConfirm := info.(Confirmer)
 	return canConfirm && confirmer.ConfirmClient(flushQueue, task, skipsPing)
+}
+
+// IsInputDrained reports whether info is a gRPC call whose connection has delivered all input that has arrived.
+// It replaces ConfirmClient over TCP, without a wait. It returns false unless flushQueue is the connection's poller's.
+func IsInputDrained(flushQueue *FlushQueue, info CallInfo) bool {
+	s, isNative := info.(*stream)
+	return isNative && s.connection.socket.IsDrained(flushQueue)
 }
 
 // IsOriginAbandoned reports whether info is a call that outlives its cancellation, and has been canceled. It need not be started.
@@ -86,8 +93,6 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing b
 		return false
 	case isUnixSocket && !skipsPing:
 		c.awaitPingsLocked(flushQueue, task)
-	case !isUnixSocket && c.socket.IsDrained(flushQueue):
-		return false
 	default:
 		c.confirmations.unread = append(c.confirmations.unread, task)
 		c.notifyPollerLocked()

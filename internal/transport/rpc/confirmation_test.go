@@ -38,7 +38,7 @@ func checkTCPConfirmation(t *testing.T, isDeferred bool) {
 				call.Reply(flushQueue, nil)
 			})
 			confirmCall := FlusherFunc(func(flushQueue *FlushQueue) {
-				if !ConfirmClient(flushQueue, call, finishCall, false) {
+				if IsInputDrained(flushQueue, call) || !ConfirmClient(flushQueue, call, finishCall, false) {
 					finishCall(flushQueue)
 				}
 			})
