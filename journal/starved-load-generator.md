@@ -73,7 +73,7 @@ When it answers, they are all numbered together, outside `maxLargeCost`. With `c
 
 **Open, with a fix in [a patch](experiments/resumed-writes.patch).** The patch changes how a proxy orders writes and has had no independent test, so it is not applied. Its own process test timed out, for an unknown reason.
 With it, when the connection answers, its suspended writes take their credit again. The first 4 MiB start at once, and the others return to the head of their client's queue as new calls.
-They then take a new position and a new confirmation, so the [order of writes](write-order.md) holds as for any call. The delay is 4 large puts instead of 13 to 14 (`TestKnownIssueLargePutsOfPausedWorkerDelaySmallPuts`).
+They then take a new position and a new confirmation, so the [order of writes](write-order.md) holds as for any call. The delay is 4 large puts instead of 13 to 14 (`TestSmallPutsOvertakeLargePutsOfPausedWorker`).
 
 Two designs were rejected without a run. Holding a silent client's other writes in the lane would subject them to its refusals, although a write over TCP is meant to wait.
 If all resumed writes waited for the window, a slow client's many small writes would take positions a few at a time, and delay all others for its round trips each time.

@@ -16,16 +16,16 @@ import (
 	"quorate/test/cluster"
 )
 
-// While its followers are paused, a leader queues 32 MiB of writes and refuses the others.
+// While its followers are paused, a leader queues writes up to their client's share of the memory, and refuses the others.
 func TestRefusedWritesAreNotExecuted(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s"}})
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s", "--memory-limit", "512MiB"}})
 	leader := c.WaitForLeader()
 	client := leader.NewClient()
 	for _, follower := range c.ListReplicasExcept(leader) {
 		follower.Pause()
 	}
-	value, results := strings.Repeat("x", 1<<20), make([]error, 48)
+	value, results := strings.Repeat("x", 15<<10), make([]error, 2000)
 	var puts sync.WaitGroup
 	var hasRefusal atomic.Bool
 	for index := range results {

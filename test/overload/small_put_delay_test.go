@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/bench/driver"
-	"quorate/internal/testutil"
 )
 
 const largePutConcurrency = 32
@@ -63,8 +62,7 @@ func (s pausingSocket) Read(buffer []byte) (int, error) {
 }
 
 // The writes of a silent connection return their credit, and must not all start at once when it answers.
-func TestKnownIssueLargePutsOfPausedWorkerDelaySmallPuts(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestSmallPutsOvertakeLargePutsOfPausedWorker(t *testing.T) {
 	h := startHarness(t, 1)
 	h.startBothTiers()
 	raiseClientPriority(t)

@@ -19,6 +19,9 @@ func (e *LimitError) Error() string {
 		"request less or retry later", e.requiredBytes>>10, e.limitBytes>>20)
 }
 
+// GetRequiredBytes returns the size to which the reservation could not grow.
+func (e *LimitError) GetRequiredBytes() int { return e.requiredBytes }
+
 // GRPCStatus is used by status.Convert.
 func (e *LimitError) GRPCStatus() *status.Status {
 	return status.New(codes.ResourceExhausted, e.Error())
@@ -68,12 +71,12 @@ func (r *Reservation) TryAdmitRequest(totalBytes int) bool {
 	return r.tryGrowLocked(totalBytes, 2)
 }
 
-// WaitForBytes blocks until an empty r has grown to totalBytes. It returns a *LimitError if ctx ends first.
+// WaitForBytes blocks until r has grown to totalBytes. It returns a *LimitError if ctx ends first.
 // The clients that would hold the least go first.
 func (r *Reservation) WaitForBytes(ctx context.Context, totalBytes int) error {
 	b := r.budget
 	b.mutex.Lock()
-	clientBytes := b.bytesByGroup[r.client.GetGroup(PathLength-1)] + totalBytes
+	clientBytes := b.bytesByGroup[r.client.GetGroup(PathLength-1)] + totalBytes - r.reservedBytes
 	b.mutex.Unlock()
 	if !b.waitForGrant(ctx, clientBytes, func() bool { return r.tryGrowLocked(totalBytes, 1) }) {
 		return &LimitError{totalBytes, b.GetLimitBytes()}

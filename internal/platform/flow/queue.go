@@ -26,8 +26,8 @@ const (
 	maxSmallCost = 8
 	// maxLargeCost bounds one client's large requests in flight. It is twice what a replica commits at once, so more would only delay others.
 	maxLargeCost = 4 << 10
-	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
-	maxClientCost = 16 << 10
+	// maxClientRequestCount bounds the waiting requests of one client. Its share of the memory bounds their size.
+	maxClientRequestCount = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
 	overloadTimeout = 30 * time.Millisecond
 	// defaultTimeout bounds the wait of a request without a deadline.
@@ -130,8 +130,8 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 		q.startRequest(now, r)
 		return Started
 	}
-	if waitingCost := c.waitingCost + r.Cost; (waitingCost > maxClientCost && r.Class != ClassEssential) ||
-		!budget.IsWithinShare(waitingCost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
+	if (len(c.waiting) >= maxClientRequestCount && r.Class != ClassEssential) ||
+		!budget.IsWithinShare(c.waitingCost+r.Cost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
 		q.releaseIdleClient(c)
 		return Refused
 	}

@@ -33,6 +33,7 @@ type Executor struct {
 
 	_               cacheline.Padding
 	pendingReads    readLimit
+	largeWrites     largeWriteQueue
 	renewalCount    atomic.Uint64
 	parkedResponses parkedResponses
 	dependents      dependentBatches

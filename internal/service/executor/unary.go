@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/service/largeread"
 	"quorate/internal/service/node"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -87,7 +88,8 @@ func (b *readBatch) respondToUnaryRead(
 	value := b.value
 	b.value = fsm.ValueReference{}
 	switch {
-	case err == fsm.ErrOverBudget: //nolint:errorlint // errors.Is compares status messages by reflection.
+	case err == fsm.ErrOverBudget, //nolint:errorlint // errors.Is compares status messages by reflection.
+		len(response)+len(value.Value) > largeread.MaxCopiedResponseBytes && b.executor.largeReads.IsMemoryScarce():
 		b.executor.startLargeRead(flushQueue, r.call, *options, r.kind, slices.Clone(r.Body))
 	case err == nil && value.Value != nil:
 		r.call.ReplyVectored(flushQueue, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
@@ -111,10 +113,22 @@ func (e *Executor) startLargeRead(
 			call.Fail(flushQueue, err)
 		}
 	}
-	e.largeReads.NewRead(call, call.IsAbandoned).StartEvaluation(flushQueue, call, len(body), evaluate, finish)
+	largeRead := e.largeReads.NewRead(call, call.IsAbandoned)
+	if kind != ReadRange {
+		largeRead.StartEvaluation(flushQueue, call, len(body), evaluate, finish)
+		return
+	}
+	largeRead.StartRange(flushQueue, &largeread.RangeCall{Call: call, Request: body, Options: &options,
+		Evaluate: evaluate, Finish: finish})
 }
 
 func (e *Executor) startUnaryCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, write checkedWrite) {
+	if write.err != nil || !e.queueLargeWrite(flushQueue, c) {
+		e.proposeUnaryCommand(flushQueue, c, write)
+	}
+}
+
+func (e *Executor) proposeUnaryCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, write checkedWrite) {
 	if !e.tryPropose(flushQueue, c, write, e.access.SampleFreshness()) {
 		held := &heldCommands{executor: e}
 		held.mutex.Lock()

@@ -78,6 +78,9 @@ func (e *Executor) deferCommand(
 	group.commands.AddCommand(replica.ClientKey(caller.GetConnectionID()), priority, prefix, write.Request)
 	group.commands.SetApplyCost(write.Cost)
 	group.waiters = append(group.waiters, *waiter)
+	if byteCount := waiter.command.getLargeWriteBytes(); byteCount > 0 {
+		e.largeWrites.proposedBytes.Add(int64(byteCount))
+	}
 }
 
 // RunFlush closes the group and proposes it. Once it is applied, it delivers the results.
@@ -119,6 +122,7 @@ func (g *writeGroup) completeWaiter(flushQueue *rpc.FlushQueue, waiter *groupedW
 		waiter.renewal.CompleteRenewal(flushQueue, result)
 	} else {
 		g.executor.completeCommand(flushQueue, &waiter.command, result)
+		g.executor.finishLargeWrite(flushQueue, waiter.command.getLargeWriteBytes())
 	}
 }
 

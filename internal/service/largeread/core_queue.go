@@ -1,7 +1,6 @@
 package largeread
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -10,15 +9,23 @@ import (
 	"quorate/internal/platform/eventloop"
 )
 
-// readCoreShare is the share of the cores that large reads may use.
-const readCoreShare = 0.75
+const (
+	// readCoreShare is the share of the cores that large reads may use.
+	readCoreShare = 0.75
+	// maxPreferredSliceCount is the number of time slices for which a read that has started precedes the others.
+	// So a crowd of reads finishes one after the other, instead of all at the end, and a longer read delays no other
+	// by more than that.
+	maxPreferredSliceCount = 64
+)
 
-// coreQueue shares a number of cores among clients, in round-robin order at each level of their paths.
+// coreQueue shares a number of cores among clients.
 type coreQueue struct {
 	mutex                    sync.Mutex
 	coreCount, freeCoreCount int
-	root                     taskTree
-	pacer                    eventloop.QuotaPacer
+	preferred, others        budget.FairQueue[func()]
+	// preferredCount counts the consecutive tasks of preferred. One of others follows maxPreferredSliceCount of them.
+	preferredCount int
+	pacer          eventloop.QuotaPacer
 }
 
 func newCoreQueue(processCoreCount int) coreQueue {
@@ -30,17 +37,8 @@ func (q *coreQueue) countDisabledCores() int {
 	return cores.CountDisabledSlots(q.coreCount, readCoreShare, 1)
 }
 
-// taskTree holds the waiting tasks of the clients with a common path prefix. A node has tasks or subtrees.
-type taskTree struct {
-	tasks []func()
-	// ids lists the keys of subtrees, the next one to be served first.
-	ids      []uint64
-	subtrees map[uint64]*taskTree
-}
-
 // requestCore calls start, which must not block, once a core is assigned. Its task must then call releaseCore.
-// At most maxPosition earlier tasks of client precede it.
-func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start func()) {
+func (q *coreQueue) requestCore(client budget.ClientPath, isPreferred bool, start func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCoreCount > q.countDisabledCores() {
@@ -49,17 +47,11 @@ func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start
 		start()
 		return
 	}
-	node := &q.root
-	for _, id := range client {
-		if node.subtrees == nil {
-			node.subtrees = map[uint64]*taskTree{}
-		}
-		if node.subtrees[id] == nil {
-			node.subtrees[id], node.ids = new(taskTree), append(node.ids, id)
-		}
-		node = node.subtrees[id]
+	if isPreferred {
+		q.preferred.AddItem(client, start)
+	} else {
+		q.others.AddItem(client, start)
 	}
-	node.tasks = slices.Insert(node.tasks, min(len(node.tasks), maxPosition), start)
 }
 
 func (q *coreQueue) releaseCore() {
@@ -78,24 +70,16 @@ func (q *coreQueue) releaseCore() {
 }
 
 func (q *coreQueue) assignCoreLocked() {
-	if len(q.root.ids) == 0 || q.freeCoreCount < q.countDisabledCores() {
+	if (q.preferred.IsEmpty() && q.others.IsEmpty()) || q.freeCoreCount < q.countDisabledCores() {
 		q.freeCoreCount++
+		return
+	}
+	q.pacer.StartWork()
+	if q.others.IsEmpty() || (!q.preferred.IsEmpty() && q.preferredCount < maxPreferredSliceCount) {
+		q.preferredCount++
+		q.preferred.TakeItem()()
 	} else {
-		q.pacer.StartWork()
-		q.root.removeTask()()
+		q.preferredCount = 0
+		q.others.TakeItem()()
 	}
-}
-
-func (t *taskTree) removeTask() (task func()) {
-	if len(t.tasks) > 0 {
-		task, t.tasks[0], t.tasks = t.tasks[0], nil, t.tasks[1:]
-		return task
-	}
-	id, subtree := t.ids[0], t.subtrees[t.ids[0]]
-	if task, t.ids = subtree.removeTask(), t.ids[1:]; len(subtree.tasks)+len(subtree.ids) == 0 {
-		delete(t.subtrees, id)
-	} else {
-		t.ids = append(t.ids, id)
-	}
-	return task
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -31,6 +30,10 @@ const (
 	MaxBufferedResponseBytes = 8 << 20
 	// ResponsePartBytes keeps a RangeStream chunk, with one more value of the maximum size, below gRPC's default limit of 4 MiB.
 	ResponsePartBytes = 192 << 10
+	// MaxCopiedResponseBytes is the most that a response adds to its connection's backlog at once while memory is scarce.
+	MaxCopiedResponseBytes = rpc.ResponseSliceBytes
+	// memoryStallTimeout ends the wait of a read for memory if no other read has finished meanwhile.
+	memoryStallTimeout = time.Second
 	// pausedReadBytes estimates the stack and state of a read between its time slices.
 	pausedReadBytes = 16 << 10
 
@@ -44,17 +47,42 @@ const requestOverheadBytes = 1 << 10
 
 // Scheduler shares the cores of one replica among its large reads.
 type Scheduler struct {
-	output         *budget.Budget
+	node   *node.Node
+	output *budget.Budget
+	// waitingBudget covers the reads that wait while those that run have taken their client's share of output.
+	waitingBudget  *budget.Budget
 	queries        sync.Pool
 	readCores      coreQueue
 	timeSliceCount atomic.Uint64
+	// finishedCount counts the reads that have sent their responses.
+	finishedCount atomic.Uint64
+
+	// groupMutex guards groups and their fields.
+	groupMutex sync.Mutex
+	groups     map[string]*readGroup
 }
 
 // NewScheduler returns the Scheduler of n.
 func NewScheduler(n *node.Node) *Scheduler {
-	s := &Scheduler{output: n.Options.OutputBudget, readCores: newCoreQueue(n.Options.CoreCount)}
+	s := &Scheduler{node: n, output: n.Options.OutputBudget, readCores: newCoreQueue(n.Options.CoreCount)}
+	s.waitingBudget = budget.New(s.output.GetLimitBytes() / 4)
+	s.groups = map[string]*readGroup{}
 	s.queries.New = func() any { return n.Machine.NewQuery() }
 	return s
+}
+
+// IsMemoryScarce reports whether a response above MaxCopiedResponseBytes must be sent as its client reads it.
+func (s *Scheduler) IsMemoryScarce() bool {
+	return s.output.GetReservedBytes() >= s.output.GetLimitBytes()/8
+}
+
+// getMaxBufferedBytes returns the size up to which a response is built as a whole for one client.
+func (s *Scheduler) getMaxBufferedBytes() int {
+	if s.IsMemoryScarce() {
+		return MaxCopiedResponseBytes
+	}
+	// The JSON gateway reserves the whole message, and a client may hold at most half of the budget.
+	return max(ResponsePartBytes, min(MaxBufferedResponseBytes, s.output.GetLimitBytes()/4))
 }
 
 // Read is a read that runs beside the pollers, in time slices. It implements fsm.Scheduler.
@@ -62,9 +90,9 @@ type Read struct {
 	scheduler   *Scheduler
 	client      budget.ClientPath
 	isAbandoned func() bool
-	// memory covers requestBytes, and what the evaluation holds.
-	memory       *budget.Reservation
-	requestBytes int
+	// memory covers requestBytes, and what the evaluation holds. waitingMemory is of Scheduler.waitingBudget.
+	memory, waitingMemory *budget.Reservation
+	requestBytes          int
 	// FollowsWrite means that the read builds the response of an applied write.
 	FollowsWrite bool
 	sliceCount   int
@@ -73,7 +101,10 @@ type Read struct {
 // NewRead returns a read for the client of info, which ends once isAbandoned returns true.
 func (s *Scheduler) NewRead(info rpc.CallInfo, isAbandoned func() bool) *Read {
 	client := rpc.GetClientPath(info)
-	return &Read{scheduler: s, client: client, isAbandoned: isAbandoned, memory: s.output.NewReservation(client)}
+	return &Read{
+		scheduler: s, client: client, isAbandoned: isAbandoned,
+		memory: s.output.NewReservation(client), waitingMemory: s.waitingBudget.NewReservation(client),
+	}
 }
 
 // BuildBudget returns the budget of a query that yields to r.
@@ -87,15 +118,11 @@ func (r *Read) YieldCore() error {
 	return r.runWithoutCore(runtime.Gosched)
 }
 
-// WaitForCore lets the first time slices of a read overtake most of its client's queued reads,
-// so that those do not all start, and hold memory, before any has ended.
+// WaitForCore blocks until r may run its next time slice.
 func (r *Read) WaitForCore() {
-	const maxPreferredSliceCount, preferredPosition = 64, 4
-	assigned, maxPosition := make(chan struct{}), math.MaxInt
-	if r.sliceCount++; r.sliceCount <= maxPreferredSliceCount {
-		maxPosition = preferredPosition
-	}
-	r.scheduler.readCores.requestCore(r.client, maxPosition, func() { close(assigned) })
+	assigned := make(chan struct{})
+	r.sliceCount++
+	r.scheduler.readCores.requestCore(r.client, r.sliceCount <= maxPreferredSliceCount, func() { close(assigned) })
 	<-assigned
 }
 
@@ -110,8 +137,14 @@ func (r *Read) runWithoutCore(wait func()) error {
 
 // AdmitRequest reserves the memory of the request. If it succeeds, ReleaseMemory must follow.
 func (r *Read) AdmitRequest(requestBytes int) bool {
-	r.requestBytes = requestBytes + requestOverheadBytes
-	return r.memory.TryAdmitRequest(r.requestBytes)
+	isAdmitted := r.memory.TryAdmitRequest(requestBytes + requestOverheadBytes)
+	r.requestBytes = r.memory.GetBytes()
+	return isAdmitted
+}
+
+// admitWaitingRequest is AdmitRequest for a read that can wait until its client's other reads release their memory.
+func (r *Read) admitWaitingRequest(requestBytes int) bool {
+	return r.AdmitRequest(requestBytes) || r.waitingMemory.SetBytes(requestBytes+requestOverheadBytes) == nil
 }
 
 // ReserveMemory implements fsm.Scheduler.
@@ -123,7 +156,10 @@ func (r *Read) ReserveMemory(totalBytes int) error {
 func (r *Read) ReleaseCore() { r.scheduler.readCores.releaseCore() }
 
 // ReleaseMemory ends the read.
-func (r *Read) ReleaseMemory() { r.memory.ReleaseBytes() }
+func (r *Read) ReleaseMemory() {
+	r.memory.ReleaseBytes()
+	r.waitingMemory.ReleaseBytes()
+}
 
 // RunQuery calls run on the core that r has been assigned, and then releases that core.
 func (r *Read) RunQuery(run func(*fsm.Query) error) error {
@@ -147,40 +183,94 @@ func (r *Read) describeError(err error) error {
 // StartEvaluation answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
 func (r *Read) StartEvaluation(flushQueue *rpc.FlushQueue, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(flushQueue *rpc.FlushQueue, err error)) {
-	if !r.AdmitRequest(requestBytes) {
+	if !r.admitWaitingRequest(requestBytes) {
 		finish(flushQueue, r.describeError(rpctypes.ErrGRPCRequestTooManyRequests))
 		return
 	}
-	r.scheduler.readCores.requestCore(r.client, math.MaxInt, func() {
-		go func() {
-			var flushQueue rpc.FlushQueue
-			defer flushQueue.Flush()
-			defer r.ReleaseMemory()
-			finish(&flushQueue, r.describeError(r.RunQuery(func(query *fsm.Query) error { return r.sendResponse(&flushQueue, call, query, evaluate) })))
-		}()
+	r.startOnCore(func() {
+		r.finishRead(finish, r.answerCall(call, evaluate, r.sendResponse))
 	})
 }
 
-// sendResponse completes call unless it returns an error.
-func (r *Read) sendResponse(flushQueue *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
-	output, maxBytes := r.scheduler.output, ResponsePartBytes
-	if output.GetReservedBytes() < output.GetLimitBytes()/8 {
-		// The JSON gateway reserves the whole message, and a client may hold at most half of the budget.
-		maxBytes = max(maxBytes, min(MaxBufferedResponseBytes, output.GetLimitBytes()/4))
+// startOnCore calls run on a new goroutine once a core is assigned. Until then r holds only its request.
+func (r *Read) startOnCore(run func()) {
+	r.scheduler.readCores.requestCore(r.client, false, func() { go run() })
+}
+
+func (r *Read) finishRead(finish func(flushQueue *rpc.FlushQueue, err error), err error) {
+	var flushQueue rpc.FlushQueue
+	if err == nil {
+		r.scheduler.finishedCount.Add(1)
 	}
-	response, err := evaluate(query, r.BuildBudget(maxBytes))
+	finish(&flushQueue, r.describeError(err))
+	r.ReleaseMemory()
+	flushQueue.Flush()
+}
+
+// responseSender completes call unless it returns an error.
+type responseSender func(flushQueue *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error
+
+// answerCall runs send on the core that r has been assigned. If the memory does not suffice, it starts again as soon
+// as other reads have released enough.
+func (r *Read) answerCall(call rpc.Call, evaluate fsm.Evaluation, send responseSender) error {
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
+	for {
+		err := r.RunQuery(func(query *fsm.Query) error { return send(&flushQueue, call, query, evaluate) })
+		limitErr, isAboveLimit := errors.AsType[*budget.LimitError](err)
+		if !isAboveLimit || !r.waitForMemory(limitErr.GetRequiredBytes()) {
+			return err
+		}
+		r.WaitForCore()
+		send = r.sendParts
+	}
+}
+
+// waitForMemory reports whether it has reserved totalBytes. It gives up if the memory is held by stalled clients.
+func (r *Read) waitForMemory(totalBytes int) bool {
+	_ = r.memory.SetBytes(r.requestBytes) // Shrinking cannot fail.
+	previousBytes := r.waitingMemory.GetBytes()
+	if totalBytes > r.scheduler.output.GetLimitBytes()/2 || r.waitingMemory.SetBytes(previousBytes+pausedReadBytes) != nil {
+		return false
+	}
+	defer func() { _ = r.waitingMemory.SetBytes(previousBytes) }()
+	for {
+		finishedCount := r.scheduler.finishedCount.Load()
+		ctx, cancel := context.WithTimeout(context.Background(), memoryStallTimeout)
+		err := r.memory.WaitForBytes(ctx, totalBytes)
+		cancel()
+		if err == nil || finishedCount == r.scheduler.finishedCount.Load() || r.isAbandoned() {
+			return err == nil
+		}
+	}
+}
+
+func isOverBudget(err error) bool {
+	_, isAboveLimit := errors.AsType[*budget.LimitError](err)
+	return isAboveLimit || errors.Is(err, fsm.ErrOverBudget)
+}
+
+// sendResponse is the responseSender that tries to build the response as a whole.
+func (r *Read) sendResponse(
+	flushQueue *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation,
+) error {
+	response, err := evaluate(query, r.BuildBudget(r.scheduler.getMaxBufferedBytes()))
 	if err == nil {
 		call.Reply(flushQueue, response)
-		return nil
 	}
-	if _, isAboveLimit := errors.AsType[*budget.LimitError](err); !isAboveLimit && !errors.Is(err, fsm.ErrOverBudget) {
+	if !isOverBudget(err) {
 		return err
 	}
 	_ = r.memory.SetBytes(r.requestBytes) // Shrinking cannot fail.
-	return r.sendParts(call, query, evaluate)
+	return r.sendParts(flushQueue, call, query, evaluate)
 }
 
-func (r *Read) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
+func computeTransferTimeout(totalBytes int) time.Duration {
+	return baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second
+}
+
+// sendParts is the responseSender that builds the response as the client reads it.
+func (r *Read) sendParts(_ *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
 	limits := r.BuildBudget(fsm.UnlimitedBudget.ResponseBytes)
 	totalBytes, err := query.MeasureResponse(evaluate, limits, ResponsePartBytes)
 	if err != nil {
@@ -202,18 +292,23 @@ func (r *Read) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Evaluatio
 		}
 	})
 	remainingBytes, monitor := totalBytes, startRevocationMonitor(query)
+	var part []byte
 	call.ReplyInParts(rpc.PartialResponse{
 		TotalBytes: totalBytes,
-		Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
+		Timeout:    computeTransferTimeout(totalBytes),
 		WritePart: func(write func([]byte)) error {
 			monitor.mutex.Lock()
 			defer monitor.mutex.Unlock()
-			part, hasPart := getNextPart()
-			if !hasPart {
-				return cmp.Or(err, errors.New("the response is shorter than its measured length"))
+			if len(part) == 0 {
+				var hasPart bool
+				part, hasPart = getNextPart()
+				if !hasPart {
+					return cmp.Or(err, errors.New("the response is shorter than its measured length"))
+				}
+				remainingBytes -= len(part)
 			}
-			write(part)
-			if remainingBytes -= len(part); remainingBytes == 0 {
+			part = rpc.WriteSlice(write, part)
+			if remainingBytes+len(part) == 0 {
 				return err
 			}
 			return nil

@@ -160,6 +160,9 @@ func (c *measuredCall) PrefetchState() { rpc.Prefetch(c.Call) }
 // IsOriginAbandoned implements rpc.IsOriginAbandoned.
 func (c *measuredCall) IsOriginAbandoned() bool { return rpc.IsOriginAbandoned(c.Call) }
 
+// GetRemainingTime implements rpc.GetRemainingTime.
+func (c *measuredCall) GetRemainingTime() (time.Duration, bool) { return rpc.GetRemainingTime(c.Call) }
+
 func (c *measuredCall) releaseCall() rpc.Call {
 	call := c.Call
 	c.Call = nil

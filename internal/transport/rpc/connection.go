@@ -78,6 +78,7 @@ type connection struct {
 	endedStreams  []*stream
 	confirmations confirmations
 	byteWindow    byteWindow
+	largeRequests largeRequests
 	// isLimitRequested makes the poller start the limit of byteWindow.
 	isLimitRequested bool
 
@@ -127,6 +128,7 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	if c.isLimitRequested {
 		c.handleLimitRequestLocked(flushQueue)
 	}
+	c.admitWaitingRequestsLocked(flushQueue)
 	c.isNotified, c.isLimitRequested = false, false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams

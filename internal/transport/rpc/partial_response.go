@@ -16,6 +16,24 @@ type PartialResponse struct {
 	WritePart func(write func(part []byte)) error
 }
 
+// ResponseSliceBytes is what WriteSlice adds to a connection's backlog.
+const ResponseSliceBytes = 64 << 10
+
+// WriteSlice passes the start of data to write, and returns the remainder.
+func WriteSlice(write func([]byte), data []byte) []byte {
+	byteCount := min(len(data), ResponseSliceBytes)
+	write(data[:byteCount])
+	return data[byteCount:]
+}
+
+// NewSlicedResponse returns a response that copies message as the client reads it. Several calls may share message.
+func NewSlicedResponse(message []byte, timeout time.Duration) PartialResponse {
+	return PartialResponse{TotalBytes: len(message), Timeout: timeout, WritePart: func(write func([]byte)) error {
+		message = WriteSlice(write, message)
+		return nil
+	}}
+}
+
 // ReplyInParts implements Call.
 func (s *stream) ReplyInParts(response PartialResponse) {
 	ctx, cancel := context.WithTimeout(context.Background(), response.Timeout)

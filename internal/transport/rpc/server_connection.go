@@ -217,6 +217,7 @@ func (c *serverConnection) dispatchRequest(flushQueue *FlushQueue, s *stream, me
 		s.abortStream(flushQueue, err)
 		return
 	}
+	s.setRequestCounted(true)
 	// No other goroutine can reach s before the handler runs, and s may be recycled before it returns.
 	input := s.input.TakeBytes()
 	s.releaseInput()

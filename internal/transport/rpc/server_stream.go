@@ -79,6 +79,7 @@ func (s *stream) markCompletedLocked() (isOpen bool) {
 		panic("rpc: a unary call was completed twice")
 	}
 	s.isCompleted = true
+	s.releaseAdmissionLocked()
 	if !s.isRemoved {
 		return true
 	}

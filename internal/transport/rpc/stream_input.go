@@ -96,6 +96,8 @@ func (s *stream) receiveData(flushQueue *FlushQueue, data []byte, endsStream boo
 			return
 		}
 		s.input.AppendBytes(message)
+	case message != nil:
+		s.setRequestCounted(false)
 	}
 }
 
@@ -131,9 +133,14 @@ func (s *stream) readMessage(flushQueue *FlushQueue, data []byte) (message, rest
 		if !isPrefixSplit && totalBytes <= len(data) {
 			return data[:totalBytes:totalBytes], data[totalBytes:], nil
 		}
-		if err := s.reserveInput(totalBytes); err != nil {
+		receivableBytes := totalBytes
+		if s.needsAdmission(totalBytes) {
+			receivableBytes = s.admitOrQueueRequest(totalBytes)
+		}
+		if err := s.reserveInput(receivableBytes); err != nil {
 			return nil, nil, err
 		}
+		s.inputBytes = totalBytes
 		if totalBytes > s.connection.limits.streamWindowBytes/2 {
 			s.connection.mutex.Lock()
 			s.replenishWindowLocked(flushQueue, min(totalBytes, http2.MaxWindowBytes))
@@ -153,18 +160,21 @@ func (s *stream) fillInput(data []byte, targetBytes int) []byte {
 	return data[byteCount:]
 }
 
+// reserveInput raises the stream's charge to the input budget, and its buffer, to totalBytes.
 func (s *stream) reserveInput(totalBytes int) error {
-	if !s.connection.reserveInputBytes(totalBytes) {
+	if !s.connection.reserveInputBytes(totalBytes - s.chargedInputBytes) {
 		return errInputBudget
 	}
 	s.inputBytes = totalBytes
+	s.chargedInputBytes = totalBytes
 	s.input.ReserveBytes(min(totalBytes, maxInputPreallocationBytes) - s.input.GetLength())
 	return nil
 }
 
 func (s *stream) releaseInput() {
-	s.connection.releaseInputBytes(s.inputBytes)
+	s.connection.releaseInputBytes(s.chargedInputBytes)
 	s.inputBytes = 0
+	s.chargedInputBytes = 0
 	s.input.ClearBytes()
 }
 

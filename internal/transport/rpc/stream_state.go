@@ -34,8 +34,10 @@ type stream struct {
 	responseHandler ResponseHandler
 	// input is an incomplete message, or the message of a unary call whose stream has not ended.
 	input reactor.ByteQueue
-	// inputBytes is the full size of that message, once known. It is charged to the input budget.
+	// inputBytes is the full size of that message, once known. chargedInputBytes is the part that the input budget
+	// covers, which is less only while the message waits in largeRequests.
 	inputBytes         int
+	chargedInputBytes  int
 	encoding           string
 	hasReceivedHeaders bool
 	// missingContentBytes is the part of content-length that has not arrived, if hasContentLength.
@@ -50,6 +52,8 @@ type stream struct {
 
 	// The connection's mutex guards the remaining fields.
 	pending reactor.ByteQueue
+	// admittedBytes is the size of a request that largeRequests has admitted, until its call is completed.
+	admittedBytes int
 	// isOutputReserved is set by MarkOutputReserved.
 	isOutputReserved bool
 	// countedPendingBytes is the share of pending in the connection's pendingBytes.
@@ -125,6 +129,7 @@ func (c *connection) removeStreamLocked(flushQueue *FlushQueue, s *stream, err e
 	c.unlinkStreamLocked(flushQueue, s)
 	switch {
 	case !s.isDispatched:
+		s.releaseAdmissionLocked()
 		c.scheduleCloseLocked(s, err)
 	case s.isCompleted:
 		s.recycleStream()

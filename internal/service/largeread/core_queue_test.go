@@ -1,0 +1,54 @@
+package largeread
+
+import (
+	"slices"
+	"testing"
+
+	"quorate/internal/platform/budget"
+)
+
+// simulateReads gives each client one read with its number of time slices, on one core.
+// It returns the number of slices that had run when each read finished.
+func simulateReads(sliceCounts []int) []int {
+	queue := newCoreQueue(1)
+	finishTimes, usedCounts := make([]int, len(sliceCounts)), make([]int, len(sliceCounts))
+	var running []int
+	requestSlice := func(index int) {
+		isPreferred := usedCounts[index] > 0 && usedCounts[index] <= maxPreferredSliceCount
+		queue.requestCore(budget.ClientPath{uint64(index)}, isPreferred, func() { running = append(running, index) })
+	}
+	for index := range sliceCounts {
+		requestSlice(index)
+	}
+	for now := 1; len(running) > 0; now++ {
+		index := running[0]
+		running = running[1:]
+		usedCounts[index]++
+		// As in YieldCore, the core passes on before the read requests its next slice.
+		queue.releaseCore()
+		if usedCounts[index] < sliceCounts[index] {
+			requestSlice(index)
+		} else {
+			finishTimes[index] = now
+		}
+	}
+	return finishTimes
+}
+
+func TestStartedReadsFinishBeforeOthersStart(t *testing.T) {
+	const readCount, sliceCount = 1000, 10
+	finishTimes := simulateReads(slices.Repeat([]int{sliceCount}, readCount))
+	for index, finishTime := range finishTimes {
+		if maxTime := (index + 8) * sliceCount; finishTime == 0 || finishTime > maxTime {
+			t.Fatalf("read %d finished after %d slices, expected at most %d", index, finishTime, maxTime)
+		}
+	}
+}
+
+func TestLongReadsDelayShortReadByTheirPreferredSlices(t *testing.T) {
+	const longSliceCount = 100 * maxPreferredSliceCount
+	finishTimes := simulateReads([]int{longSliceCount, longSliceCount, longSliceCount, 1})
+	if maxTime := 3*(maxPreferredSliceCount+1) + 1; finishTimes[3] > maxTime {
+		t.Errorf("the short read finished after %d slices, expected at most %d", finishTimes[3], maxTime)
+	}
+}

@@ -1,0 +1,37 @@
+# A burst is not overload
+
+## Problem
+
+An idle cluster with a memory limit of 1 GiB refused 75 of 160 puts of 1 MiB, which one connection sent 32 at a time (37 through a proxy).
+It dropped 176 of 300 responses of 1 MB, requested 100 at a time. Each limit that bounded memory had only one response to an excess: a refusal.
+
+## Writes
+
+| Change | What it covers |
+|---|---|
+| A request above the stream window of 256 KiB gets its flow-control credit only while its connection has less than 8 MiB of such unanswered (`rpc/large_requests.go`) | One connection, to a replica or a proxy. The excess stays in the client |
+| A replica proposes 4 to 16 MiB of unary writes from 4 KiB at a time. The others wait in the output budget, clients in rotation (`executor/large_writes.go`) | Many connections, and requests that fit in the window |
+| A proxy bounds a client's waiting calls by count and by its share of the memory, no longer at 16 MiB | The same through a proxy |
+
+The three were built together, and all 160 puts then succeeded on both paths. `TestBurstOfLargePutsIsAccepted` has a case for each.
+
+Both queues refuse a call that has used four fifths of the time to its deadline. Otherwise a lasting excess would start every call just before it expires.
+
+The limit per connection also bounds what a [paused worker](starved-load-generator.md#small-puts-a-paused-worker-bypasses-the-window) starts at once. A small put waits for 4, 4 and 4 of its
+puts of 1 MiB, instead of 13 and 12. That does not cover puts up to 256 KiB, for which [the patch](experiments/resumed-writes.patch) remains untested.
+
+Rejected by reasoning:
+
+- One limit for all connections in the transport. It cannot tell a write from a slow read-only transaction, and a sender that stalls would hold credit that others need.
+- A smaller stream window. A waiting request still holds 256 KiB, so a replica of 1 GiB has room for about 100 per connection, and one of 8 GiB for 1,000.
+  A window of 72 KiB would triple that, but cost each request between the two sizes a round trip.
+
+## Reads
+
+While an eighth of the output budget is in use, a response above 64 KiB is no longer copied into its connection as a whole. It runs as a large read, which sends it as the client reads it.
+A large read that lacks memory waits for it, and fails only if no other read finishes for a second.
+
+That alone still refused 82 of 300 reads (42 through a proxy). The running reads had taken the client's whole share, so a new request of 1 KiB found no room to wait.
+Waiting reads now have a budget of their own, a quarter as large, and all 300 succeed.
+
+Responses up to 64 KiB are still copied at once, so a client that requests half of the output budget in such responses at the same time can lose some.
