@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddGroup(&cobra.Group{ID: workloadGroup, Title: "Workloads:"})
 	root.AddCommand(newFleetCommand(), newQueuedLocksCommand(), newWorkQueueCommand(), newBarrierCommand())
-	root.AddCommand(newBroadcastCommand(), newBurstCommand(), newBulkCommand())
+	root.AddCommand(newBroadcastCommand(), newBurstCommand(), newBulkCommand(), newHerdCommand())
 	for _, operation := range single.Operations {
 		root.AddCommand(newSingleCommand(operation))
 	}

@@ -65,21 +65,22 @@ func (r *request) startAttempt(scheduledTime time.Duration) {
 				r.keys.KnownRevisions[r.keyIndex].StoreIfGreater(revision)
 			default:
 				r.shard.RecordRequest(report.Read, scheduledTime)
-				r.checkGet(response.Get(), minRevision, minModRevision)
+				r.checkRange(response.Get(), r.keyIndex, 1, minRevision, minModRevision)
 			}
 			r.finishAttempt(err == nil)
 		})
 	}()
 }
 
-func (r *request) checkGet(response *clientv3.GetResponse, minRevision, minModRevision int64) {
+// checkRange checks that response has the count keys from firstIndex on.
+func (w *worker) checkRange(response *clientv3.GetResponse, firstIndex, count int, minRevision, minModRevision int64) {
 	revision := response.Header.GetRevision()
-	r.shard.CheckReadRevision(revision, minRevision)
+	w.shard.CheckReadRevision(revision, minRevision)
 	keyValues := make([]codec.KeyValue, len(response.Kvs))
 	for index, keyValue := range response.Kvs {
 		keyValues[index] = codec.KeyValue{Key: keyValue.Key, Value: keyValue.Value, ModRevision: keyValue.ModRevision}
 	}
-	r.keys.CheckConsecutiveKeys(r.shard, keyValues, r.keyIndex, 1, revision, minModRevision)
+	w.keys.CheckConsecutiveKeys(w.shard, keyValues, firstIndex, count, revision, minModRevision)
 }
 
 func (r *request) finishAttempt(isSuccessful bool) {

@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	keyCount, valueBytes = 1000, 100
-	setupConcurrency     = 64
-	maxGrantRetryDelay   = 500 * time.Millisecond
+	defaultKeyCount, valueBytes = 1000, 100
+	setupConcurrency            = 64
+	maxGrantRetryDelay          = 500 * time.Millisecond
 	// maxOutstanding bounds the goroutines of one process. The driver's default would drop the requests that follow a burst.
 	maxOutstanding = 500_000
 )
@@ -37,6 +37,8 @@ type WorkerConfig struct {
 	TTL, Timeout time.Duration
 	RetryCount   int
 	PutFraction  float64
+	// keyCount is the number of keys that the workers get and put, or 0 for defaultKeyCount.
+	keyCount int
 }
 
 // GetHostCount implements driver.Workload.
@@ -86,10 +88,12 @@ func runWorkers(ctx context.Context, run *driver.Run, config WorkerConfig, measu
 		return err
 	}
 	run.Options.MaxOutstanding = cmp.Or(run.Options.MaxOutstanding, maxOutstanding)
+	config.keyCount = cmp.Or(config.keyCount, defaultKeyCount)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	p := &population{
 		WorkerConfig: config, run: run, ctx: lifetime, shardWorkers: make([][]*worker, len(run.Shards)),
-		keys: driver.NewKeySet(driver.KeyPrefix+"workers/", keyCount, func(int) int { return valueBytes }), keyZipf: sample.NewZipf(keyCount),
+		keys:    driver.NewKeySet(driver.KeyPrefix+"workers/", config.keyCount, func(int) int { return valueBytes }),
+		keyZipf: sample.NewZipf(config.keyCount),
 	}
 	defer p.stopWorkers()
 	defer cancel()
