@@ -86,6 +86,7 @@ type Proxy struct {
 	staleReads    staleReads
 	writes        *lane
 	renewals      batchrpc.Channel
+	lists         listMerger
 	tickets       ticketSources
 	session       *batchrpc.Session
 	identity      *lentIdentity
@@ -146,6 +147,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	if options.LendsIdentity {
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
 	}
+	p.lists.waiting = map[string][]*separateCall{}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
 	binding.Register(ctx, router, p.localConn, options.Logger)

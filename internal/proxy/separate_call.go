@@ -31,6 +31,10 @@ type separateCall struct {
 	attemptTime time.Duration
 	// changeMethod is the call's own method while changeProbeMethod replaces it.
 	changeMethod *method
+	// listKey is set while identical lists wait for this one in the listMerger. mergedCalls receive its response.
+	listKey         string
+	mergedCalls     []*separateCall
+	hasPassedMerger bool
 
 	// response is that of the latest attempt.
 	response   atomic.Pointer[upstreamResponse]
@@ -67,6 +71,9 @@ func (c *separateCall) getReservedBytes() int {
 }
 
 func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
+	if c.proxy.lists.holdList(c) {
+		return
+	}
 	if (c.method == rangeMethod || c.method == readTxnMethod) && c.lane == nil {
 		// The credit follows the slot, for which a call can wait as long as a client likes.
 		// The call has already waited for the earlier writes.
@@ -138,12 +145,12 @@ func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, 
 		c.failAttempt(flushQueue, err)
 		return
 	}
-	c.proxy.largeReads.recordResponse(c.caller.ClientID, len(message))
-	c.client.(rpc.Call).Reply(flushQueue, message)
-	c.releaseCall(flushQueue)
+	c.replyToAll(flushQueue, message)
 }
 
 func (c *separateCall) releaseStream(flushQueue *rpc.FlushQueue) {
+	c.proxy.lists.startNextList(flushQueue, c)
+	c.sendMergedCallsSeparately(flushQueue)
 	if c.hasMemory {
 		c.proxy.options.OutputBudget.Release(c.getReservedBytes())
 	}

@@ -59,7 +59,7 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 	s.bodyBytes = source.totalBytes - len(encodedHeader)
 	timeout := baseTransferTimeout + time.Duration(source.totalBytes/minTransferBytesPerSecond)*time.Second
 	s.transferDeadline = clock.ReadMonotonic() + timeout
-	c.client.(rpc.Call).ReplyInParts(rpc.PartialResponse{
+	response := rpc.PartialResponse{
 		TotalBytes: source.totalBytes,
 		Timeout:    timeout,
 		WritePart: func(write func([]byte)) error {
@@ -68,7 +68,11 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 			}
 			return s.writeChunk(write)
 		},
-	})
+	}
+	if s.tryShareResponse(response) {
+		return
+	}
+	c.client.(rpc.Call).ReplyInParts(response)
 	var flushQueue rpc.FlushQueue
 	s.source.stream.Cancel(&flushQueue)
 	c.releaseCall(&flushQueue)

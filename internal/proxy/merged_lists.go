@@ -1,0 +1,136 @@
+package proxy
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
+)
+
+// maxMergedListBytes bounds a response that the proxy holds as a whole for several clients.
+const maxMergedListBytes = 32 << 20
+
+// listMerger sends one large list upstream for many workers. While a list is unanswered, identical ones wait. The
+// newest of those is then sent, and the others receive its response. All of them were unsent at that time, have the
+// same credentials, and have finished waiting for the proxy's writes. So the response is valid for each.
+type listMerger struct {
+	mutex sync.Mutex
+	// waiting has an entry for each unanswered list, by the result of buildListKey.
+	waiting map[string][]*separateCall
+}
+
+// buildListKey encodes everything of a call on which the upstream's answer can depend.
+func (c *separateCall) buildListKey() string {
+	key := protowire.AppendBytes(nil, c.request)
+	key = protowire.AppendString(key, c.caller.Token)
+	key = protowire.AppendString(key, wire.GetOriginHost(c.client))
+	c.client.VisitMetadata(func(name, value string) {
+		key = protowire.AppendString(protowire.AppendString(key, name), value)
+	})
+	return string(key)
+}
+
+// holdList reports whether it has taken over c, which has a slot. It does so once at most, and only in the first proxy.
+func (m *listMerger) holdList(c *separateCall) (isHeld bool) {
+	if c.hasPassedMerger || c.method != rangeMethod || c.isPointRead || c.isSerializable ||
+		c.client.HasMetadata(separateMetadataKey) {
+		return false
+	}
+	c.hasPassedMerger = true
+	key := c.buildListKey()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	waiting, isHeld := m.waiting[key]
+	if isHeld {
+		waiting = append(waiting, c)
+	} else {
+		c.listKey = key
+	}
+	m.waiting[key] = waiting
+	return isHeld
+}
+
+// startNextList follows the start of the response to c, or its failure. It waits for no client to read.
+func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) {
+	key := c.listKey
+	if key == "" {
+		return
+	}
+	c.listKey = ""
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	waiting := m.waiting[key]
+	if len(waiting) == 0 {
+		delete(m.waiting, key)
+		return
+	}
+	m.waiting[key] = nil
+	next := waiting[len(waiting)-1]
+	next.listKey = key
+	next.mergedCalls = waiting[:len(waiting)-1]
+	flushQueue.Defer(next.forwardedCall)
+}
+
+// sendMergedCallsSeparately follows a failure of c, or a response that is too large to hold.
+func (c *separateCall) sendMergedCallsSeparately(flushQueue *rpc.FlushQueue) {
+	for _, merged := range c.mergedCalls {
+		flushQueue.Defer(merged.forwardedCall)
+	}
+	c.mergedCalls = nil
+}
+
+// replyToAll completes c and its merged calls with a response of one chunk.
+func (c *separateCall) replyToAll(flushQueue *rpc.FlushQueue, message []byte) {
+	for _, call := range c.takeAllCalls() {
+		call.proxy.largeReads.recordResponse(call.caller.ClientID, len(message))
+		call.client.(rpc.Call).Reply(flushQueue, message)
+		call.releaseCall(flushQueue)
+	}
+}
+
+func (c *separateCall) takeAllCalls() []*separateCall {
+	calls := slices.Concat(c.mergedCalls, []*separateCall{c})
+	c.mergedCalls = nil
+	return calls
+}
+
+// tryShareResponse receives a longer response as a whole, and sends it to the call and its merged calls at the rate of
+// each. It returns false if the call must stream the response, and has then started the others.
+func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCompleted bool) {
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
+	s.proxy.lists.startNextList(&flushQueue, s.separateCall)
+	flushQueue.Flush()
+	// Stalled clients retain the message, and must leave memory for other calls.
+	output := s.proxy.options.OutputBudget
+	maxBytes := min(maxMergedListBytes, output.GetLimitBytes()/2-output.GetReservedBytes())
+	if len(s.mergedCalls) == 0 || response.TotalBytes > maxBytes || !output.TryReserve(response.TotalBytes) {
+		s.sendMergedCallsSeparately(&flushQueue)
+		return false
+	}
+	defer output.Release(response.TotalBytes)
+	message := make([]byte, 0, response.TotalBytes)
+	var err error
+	for err == nil && len(message) < response.TotalBytes {
+		err = response.WritePart(func(part []byte) { message = append(message, part...) })
+	}
+	s.source.stream.Cancel(&flushQueue)
+	if err != nil {
+		s.failCall(&flushQueue, err)
+		return true
+	}
+	var transfers sync.WaitGroup
+	for _, call := range s.takeAllCalls() {
+		transfers.Go(func() {
+			var flushQueue rpc.FlushQueue
+			call.client.(rpc.Call).ReplyInParts(rpc.NewSlicedResponse(message, response.Timeout))
+			call.releaseCall(&flushQueue)
+			flushQueue.Flush()
+		})
+	}
+	transfers.Wait()
+	return true
+}
