@@ -66,6 +66,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
 | | [large-responses](large-responses.md) | Large reads and lists through a proxy |
 | | [bursts](bursts.md) | Backpressure for bursts of large writes and reads |
+| | [request-limits](request-limits.md) | Flags that raise the limits of a request without changing how it applies |
 | | [herds](herds.md) | Thousands of identical lists: finishing some, and sharing their response |
 | | [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |
 | | [proxy-cpu](proxy-cpu.md) | Deferred input and a shared stream of reads; the floors of a rack proxy's time and of the bytes; a proxy under a CPU quota |

@@ -34,6 +34,9 @@ func newProxyCommand() *cobra.Command {
 			if min(config.StallTimeout, config.ProgressInterval, config.RebalanceInterval) <= 0 {
 				return errors.New("--watch-stall-timeout, --watch-progress-interval and --rebalance-interval must be positive")
 			}
+			if err := config.RequestLimits.ValidateFlags(); err != nil {
+				return err
+			}
 			if config.LingerDuration < 0 {
 				return fmt.Errorf("--linger is %v, expected at least 0", config.LingerDuration)
 			}
@@ -90,6 +93,7 @@ func newProxyCommand() *cobra.Command {
 	flags.Var(&historyBytes, "history-size", "recent events kept for watches that lag or resume")
 	addZoneFlag(flags, &config.Zone)
 	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between comparisons of the upstream's load with that of another")
+	addRequestBytesFlag(flags, &config.RequestLimits)
 	addWatchFlags(flags, &config.StallTimeout, &config.ProgressInterval)
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to every client")
 	logging.addFlags(flags)

@@ -55,13 +55,13 @@ func newPutCommand() *cobra.Command {
 
 // readStandardValue returns the standard input, for the argument -.
 func readStandardValue(command *cobra.Command) (string, error) {
-	input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), wire.MaxRequestBytes+1))
+	input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), wire.MaxRaisedRequestBytes+1))
 	if err != nil {
 		return "", fmt.Errorf("read the value from the standard input: %w", err)
 	}
-	if len(input) > wire.MaxRequestBytes {
-		return "", fmt.Errorf("the value on the standard input exceeds the request limit of %s",
-			formatBytes(wire.MaxRequestBytes))
+	if len(input) > wire.MaxRaisedRequestBytes {
+		return "", fmt.Errorf("the value on the standard input exceeds the highest request limit of %s",
+			formatBytes(wire.MaxRaisedRequestBytes))
 	}
 	return string(input), nil
 }

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/service/node"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/netaddr"
+	"quorate/internal/wire"
 )
 
 const (
@@ -64,6 +65,9 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need (default: fits the memory, up to 1GiB)")
 	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to half of it)")
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
+	flags.IntVar(&config.RequestLimits.TxnOperationCount, "max-txn-ops", wire.MaxTxnOperations,
+		"compares, or operations of a branch, in a transaction without nested ones; at most 8192")
+	addRequestBytesFlag(flags, &config.RequestLimits)
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", node.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
 	flags.Var(choiceFlag{value: (*string)(&config.AmbiguousContenders), choices: []string{string(fsm.AmbiguousAsData)}},
@@ -86,4 +90,9 @@ func addMemberFlags(flags *pflag.FlagSet, name, dataDirectory *string, cluster *
 	flags.StringVar(name, "name", defaultMemberName, "name of this member")
 	flags.StringVar(dataDirectory, "data-dir", defaultDataDirectory, "data directory of this member")
 	flags.Var(netaddr.NewListFlag(cluster), "cluster", "`NAME=HOST:PEERPORT,...` of the members, this one included (default: only this one)")
+}
+
+func addRequestBytesFlag(flags *pflag.FlagSet, limits *wire.RequestLimits) {
+	limits.RequestBytes = wire.MaxRequestBytes
+	flags.Var((*byteSize)(&limits.RequestBytes), "max-request-bytes", "size of a write; at most 3MiB")
 }

@@ -120,7 +120,7 @@ func (c *forwardedCall) classifyRequest() error {
 	if c.method.kind == batchrpc.KindTxn {
 		request := txnPool.Get().(*wire.TxnRequest)
 		defer txnPool.Put(request)
-		if err := request.Decode(c.request); err != nil {
+		if err := request.DecodeWithLimit(c.request, wire.MaxRaisedTxnOperations); err != nil {
 			return err
 		}
 		if summary := request.SummarizeOperations(); summary.PutCount+summary.DeleteCount == 0 {
@@ -133,7 +133,8 @@ func (c *forwardedCall) classifyRequest() error {
 	if c.method.kind == batchrpc.KindDelete || c.method.isEssential() {
 		c.queued.Class = flow.ClassEssential
 	}
-	if c.isWrite = c.method.kind.IsWrite(); c.isWrite && len(c.request) > wire.MaxRequestBytes {
+	c.isWrite = c.method.kind.IsWrite()
+	if c.isWrite && len(c.request) > c.proxy.options.RequestLimits.GetRequestBytes() {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil

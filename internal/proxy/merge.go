@@ -16,7 +16,7 @@ import (
 
 // maxMergedRequestBytes admits every request and caller that a proxy sends. A message
 // above the upstream's limit would end the stream that all clients share, at every attempt.
-const maxMergedRequestBytes = wire.MaxRequestBytes + 2*maxMetadataBytes
+const maxMergedRequestBytes = wire.MaxRaisedRequestBytes + 2*maxMetadataBytes
 
 // unchargedCallerBytes exceeds the token and host of an ordinary caller.
 const unchargedCallerBytes = 512

@@ -60,6 +60,8 @@ type Options struct {
 	HistoryBytes int
 	// OutputBudget bounds the responses that clients have not read.
 	OutputBudget *budget.Budget
+	// RequestLimits bound the size of the writes of its own clients. Replicas count the operations of transactions.
+	RequestLimits wire.RequestLimits
 	// Zone makes the proxy prefer upstreams that have the same.
 	Zone string
 	// RebalanceInterval is the mean time between comparisons of the upstream's load with that of another.

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
+	"quorate/internal/wire"
 )
 
 const (
@@ -45,6 +46,7 @@ type Config struct {
 
 	ElectionTimeout time.Duration
 	UseLeaderLease  bool
+	RequestLimits   wire.RequestLimits
 	// The next four sizes get defaults if they are zero.
 	MemoryLimitBytes      int64
 	HistoryBytes          int64
@@ -79,6 +81,9 @@ func (c *Config) validateFlags() error {
 		return errors.New("--watch-stall-timeout, --watch-progress-interval and --auth-token-ttl must be positive")
 	case c.PeerTLS.IsEnabled() && c.PeerTLS.TrustedCA == "":
 		return errors.New("peer TLS is always mutual, so it needs --peer-trusted-ca-file")
+	}
+	if err := c.RequestLimits.ValidateFlags(); err != nil {
+		return err
 	}
 	if err := c.Security.CheckExposure(c.ListenClient); err != nil && !c.requiresAuth() {
 		return fmt.Errorf("--listen-client: %w", err)

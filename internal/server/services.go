@@ -26,6 +26,7 @@ import (
 func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (closeServices func()) {
 	backend := api.NewBackend(node.New(s.replica, node.Options{
 		QuotaBytes:      s.config.QuotaBytes,
+		RequestLimits:   s.config.RequestLimits,
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
 		RequiresAuth:    s.config.requiresAuth(),

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// MaxRequestBytes is etcd's limit on a request that goes through the log.
+// MaxRequestBytes is etcd's default limit on a request that goes through the log.
 const MaxRequestBytes = 3 << 19
 
 // ErrMalformed reports input that is not a protobuf message. It has grpc-go's code for that case.

@@ -81,6 +81,9 @@ type Operation struct {
 // txnDecoder is the state of one decoding across its nesting levels.
 type txnDecoder struct {
 	elementCount int
+	// extraOperationCount raises MaxTxnOperations for a transaction without nested ones.
+	extraOperationCount int
+	hasNestedTxn        bool
 	// isVersion1 selects the behavior of DecodeVersion1.
 	isVersion1 bool
 	// isIrregular is set where DecodeVersion1 and Decode may differ.
@@ -112,6 +115,7 @@ func (d *txnDecoder) decodeOperation(o *Operation, message []byte, depth int) er
 			err = o.Delete.mergeFields(reader.Bytes)
 			d.hasRangeOrIgnoredValue = d.hasRangeOrIgnoredValue || len(o.Delete.End) > 0
 		case OperationTxn:
+			d.hasNestedTxn = true
 			err = d.mergeTxn(o.Txn, reader.Bytes, depth+1)
 		}
 		if err != nil {
@@ -157,13 +161,29 @@ func (t *TxnRequest) Decode(message []byte) error {
 	return t.decodeWith(txnDecoder{}, message)
 }
 
+// DecodeWithLimit is Decode with maxOperationCount in place of MaxTxnOperations, unless the transaction has a nested
+// one. CheckDuplicateKeys takes quadratic time in the number of those.
+func (t *TxnRequest) DecodeWithLimit(message []byte, maxOperationCount int) error {
+	return t.decodeWith(txnDecoder{extraOperationCount: maxOperationCount - MaxTxnOperations}, message)
+}
+
+// ExceedsDefaultLimit reports whether only DecodeWithLimit accepts t.
+func (t *TxnRequest) ExceedsDefaultLimit() bool { return t.getLongestListLength() > MaxTxnOperations }
+
+func (d *txnDecoder) getMaxListLength() int {
+	if d.hasNestedTxn {
+		return MaxTxnOperations
+	}
+	return MaxTxnOperations + d.extraOperationCount
+}
+
 func (t *TxnRequest) decodeWith(decoder txnDecoder, message []byte) error {
 	t.Compares, t.Success, t.Failure = t.Compares[:0], t.Success[:0], t.Failure[:0]
 	if err := decoder.mergeTxn(t, message, 0); err != nil {
 		return err
 	}
 	t.IsIrregular, t.HasRangeOrIgnoredValue, t.ElementCount = decoder.isIrregular, decoder.hasRangeOrIgnoredValue, decoder.elementCount
-	return t.validateFields(MaxTxnOperations)
+	return t.validateFields(decoder.getMaxListLength())
 }
 
 func (d *txnDecoder) mergeTxn(t *TxnRequest, message []byte, depth int) error {
@@ -190,7 +210,7 @@ func (d *txnDecoder) mergeTxn(t *TxnRequest, message []byte, depth int) error {
 		if err != nil {
 			return err
 		}
-		if d.elementCount++; d.elementCount > maxTxnElements || t.getLongestListLength() > MaxTxnOperations {
+		if d.elementCount++; d.elementCount > maxTxnElements || t.getLongestListLength() > d.getMaxListLength() {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/service/executor"
 	"quorate/internal/service/node"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
@@ -30,7 +29,7 @@ func (b *Backend) LeaveLockCalls(
 		}
 	}
 	message, _ := proto.Marshal(request)
-	if err := executor.CheckRequestSize(message); err != nil {
+	if err := b.Executor.CheckRequestSize(message); err != nil {
 		return nil, err
 	}
 	_, err := b.Node.Replica.ProposeAndWait(ctx, command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, message))

@@ -120,14 +120,14 @@ func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, c *pendingCommand
 }
 
 // checkBatchedCommand returns the refusals that only a batch can cause.
-func checkBatchedCommand(r *batchrpc.Request) error {
+func (e *Executor) checkBatchedCommand(r *batchrpc.Request) error {
 	switch {
 	case r.Kind == batchrpc.KindNoOp:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case r.IsUnnumberedWrite():
 		return batchrpc.ErrSessionTableFull
 	}
-	return CheckRequestSize(r.Body)
+	return e.CheckRequestSize(r.Body)
 }
 
 // respondToCommand answers c with apply's outcome, or with the replica's failure to obtain one.

@@ -36,7 +36,7 @@ type checkedWrite struct {
 func (e *Executor) checkCommandRequest(c *pendingCommand) (write checkedWrite) {
 	write.Write = fsm.Write{Kind: c.kind, Request: c.Body}
 	if c.stream != nil {
-		write.err = checkBatchedCommand(&c.Request)
+		write.err = e.checkBatchedCommand(&c.Request)
 	}
 	if write.err == nil && c.kind != command.KindRegisterSession {
 		write.Write, write.err = e.checkWrite(c.kind, c.Body)

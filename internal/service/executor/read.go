@@ -237,7 +237,7 @@ func evaluateRead(query *fsm.Query, options *fsm.QueryOptions, kind ReadKind, bo
 	case ReadTxn:
 		txn := txnPool.Get().(*wire.TxnRequest)
 		defer txnPool.Put(txn)
-		if err := txn.Decode(body); err != nil {
+		if err := txn.DecodeWithLimit(body, wire.MaxRaisedTxnOperations); err != nil {
 			return nil, err
 		}
 		return query.ReadTxn(options, txn)

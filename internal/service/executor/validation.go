@@ -45,14 +45,14 @@ func (e *Executor) checkWrite(kind command.Kind, message []byte) (write fsm.Writ
 	default:
 		write, err = e.checkCommand(kind, message)
 	}
-	return write, cmp.Or(err, CheckRequestSize(message))
+	return write, cmp.Or(err, e.CheckRequestSize(message))
 }
 
 // checkTxn validates a transaction. If it has a put or delete, write has the same meaning at every cluster version.
 func (e *Executor) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSummary, err error) {
 	request := txnPool.Get().(*wire.TxnRequest)
 	defer txnPool.Put(request)
-	if err := request.Decode(message); err != nil {
+	if err := request.DecodeWithLimit(message, e.node.Options.RequestLimits.GetTxnOperationCount()); err != nil {
 		return write, summary, err
 	}
 	summary = request.SummarizeOperations()
@@ -66,7 +66,10 @@ func (e *Executor) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSu
 		}
 		err = cmp.Or(err, e.checkQuota(message))
 	}
-	err = cmp.Or(err, CheckRequestSize(message))
+	err = cmp.Or(err, e.CheckRequestSize(message))
+	if err == nil && request.ExceedsDefaultLimit() {
+		err = e.checkRaisedLimit()
+	}
 	if err == nil {
 		write, err = e.node.Machine.PrepareTxn(request, message)
 	}
@@ -74,9 +77,20 @@ func (e *Executor) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSu
 }
 
 // CheckRequestSize refuses a message that is too large for the log.
-func CheckRequestSize(message []byte) error {
-	if len(message) > wire.MaxRequestBytes {
+func (e *Executor) CheckRequestSize(message []byte) error {
+	switch {
+	case len(message) <= wire.MaxRequestBytes:
+		return nil
+	case len(message) > e.node.Options.RequestLimits.GetRequestBytes():
 		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	return e.checkRaisedLimit()
+}
+
+// checkRaisedLimit keeps a write above the default limits out of a log that release 0.4 may still read.
+func (e *Executor) checkRaisedLimit() error {
+	if e.node.Machine.GetVersion() < fsm.VersionCoordination {
+		return fsm.ErrUpgradeNotFinalized
 	}
 	return nil
 }
@@ -84,7 +98,7 @@ func CheckRequestSize(message []byte) error {
 // checkQuota runs before proposing, so no alarm needs clearing: puts work again as soon as there is room.
 // Proposals in flight may exceed the quota by the size of the proposal queues.
 func (e *Executor) checkQuota(message []byte) error {
-	if e.node.IsOverQuota() && len(message) <= wire.MaxRequestBytes {
+	if e.node.IsOverQuota() && len(message) <= e.node.Options.RequestLimits.GetRequestBytes() {
 		return rpctypes.ErrGRPCNoSpace
 	}
 	return nil

@@ -27,6 +27,8 @@ const (
 type Options struct {
 	// QuotaBytes is the size of the current keys, values and leases above which puts and lease grants are refused.
 	QuotaBytes int64
+	// RequestLimits bound the transactions and writes of clients.
+	RequestLimits wire.RequestLimits
 	// ElectionTimeout determines the minimum lease TTL. The default is one second.
 	ElectionTimeout time.Duration
 	// TokenTTL is the log time for which an auth token is valid.

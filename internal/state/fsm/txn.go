@@ -13,11 +13,7 @@ func (m *Machine) applyTxn(c *command.Decoded) error {
 	request := &c.Txn
 	if !c.IsTxnDecoded {
 		request = &m.txn
-		decode := request.Decode
-		if m.GetVersion() == VersionInitial {
-			decode = request.DecodeVersion1
-		}
-		if err := decode(c.Request); err != nil {
+		if err := m.decodeTxn(request, c.Request); err != nil {
 			return err
 		}
 	}
@@ -26,6 +22,16 @@ func (m *Machine) applyTxn(c *command.Decoded) error {
 	err := e.runTxn(e.transaction, request)
 	m.commitWrite(e.transaction)
 	return err
+}
+
+func (m *Machine) decodeTxn(request *wire.TxnRequest, message []byte) error {
+	switch version := m.GetVersion(); {
+	case version == VersionInitial:
+		return request.DecodeVersion1(message)
+	case version < VersionCoordination:
+		return request.Decode(message)
+	}
+	return request.DecodeWithLimit(message, wire.MaxRaisedTxnOperations)
 }
 
 // runTxn authorizes, plans and executes a transaction. In a write, only the first two steps can fail.
