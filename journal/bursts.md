@@ -35,3 +35,10 @@ That alone still refused 82 of 300 reads (42 through a proxy). The running reads
 Waiting reads now have a budget of their own, a quarter as large, and all 300 succeed.
 
 Responses up to 64 KiB are still copied at once, so a client that requests half of the output budget in such responses at the same time can lose some.
+
+## Changed tests
+
+Two tests used a burst of 40 or 48 puts of 1 MiB to provoke the refusals that they check. Such a burst now waits, so they send thousands of puts of 15 KiB, which exceed the client's share of the memory:
+`TestRefusedWritesAreNotExecuted` and `TestWritesThatProxyRefusesAreNotExecuted`.
+
+`TestReplicaWithoutQuorumLimitsReads` hung at first. It sends 100 large requests before it ends any of their streams, and each kept its credit. A complete request now counts only from the end of its stream.

@@ -170,7 +170,7 @@ func TestProxyOnSaturatedLinkKeepsItsReplica(t *testing.T) {
 
 func TestWritesThatProxyRefusesAreNotExecuted(t *testing.T) {
 	t.Parallel()
-	for name, limits := range map[string]struct{ valueBytes, callCount int }{"calls": {1, 17_000}, "bytes": {1 << 20, 40}} {
+	for name, limits := range map[string]struct{ valueBytes, callCount int }{"calls": {1, 17_000}, "bytes": {15 << 10, 10_000}} {
 		t.Run(name, func(t *testing.T) {
 			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 			proxy := c.StartProxy()
