@@ -148,8 +148,14 @@ func (s *state) createShard(shardIndex, keyCount int) {
 func getSlotCount(keyCount int) int { return max(minSegmentSize, 1<<bits.Len(uint(keyCount*3/2))) }
 
 // insertHashSlot adds an absent key, whose entry must already have its head.
-// Calls for different shards may run concurrently.
 func (s *state) insertHashSlot(keyHash uint64, id KeyID) {
+	atomic.StoreUint64(s.reserveHashSlot(keyHash), makeHashSlot(keyHash, id))
+}
+
+func makeHashSlot(keyHash uint64, id KeyID) uint64 { return keyHash<<32 | uint64(id) }
+
+// reserveHashSlot returns the slot for an absent key. Calls for different shards may run concurrently.
+func (s *state) reserveHashSlot(keyHash uint64) *uint64 {
 	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
 	if shard.Load() == nil {
 		s.createShard(getShardIndex(keyHash), 1)
@@ -159,7 +165,7 @@ func (s *state) insertHashSlot(keyHash uint64, id KeyID) {
 		s.rebuildSegment(shard, tag)
 		segment = shard.Load().getSegment(tag)
 	}
-	atomic.StoreUint64(segment.reserveSlot(tag), uint64(tag)<<32|uint64(id))
+	return segment.reserveSlot(tag)
 }
 
 func (g *hashSegment) reserveSlot(tag uint32) *uint64 {

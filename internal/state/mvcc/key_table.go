@@ -58,6 +58,15 @@ func (s *state) getKey(id KeyID) []byte { return decodeKey(s.getRecord(s.getEntr
 
 // allocateKey takes an ID from pool and returns it with its zeroed entry.
 func (s *state) allocateKey(pool *keyIDPool) (KeyID, *keyEntry) {
+	id := s.takeKeyID(pool)
+	entry := s.getEntry(id)
+	// View.GetByID may read the entry of a released ID.
+	entry.head.Store(0)
+	entry.lastEvent.Store(0)
+	return id, entry
+}
+
+func (s *state) takeKeyID(pool *keyIDPool) KeyID {
 	if len(*pool) == 0 {
 		pool.addIDs(s.addKeyChunk())
 	}
@@ -66,11 +75,7 @@ func (s *state) allocateKey(pool *keyIDPool) (KeyID, *keyEntry) {
 	if (*pool)[top] = batch[1:]; len(batch) == 1 {
 		(*pool)[top], *pool = nil, (*pool)[:top]
 	}
-	entry := s.getEntry(batch[0])
-	// View.GetByID may read the entry of a released ID.
-	entry.head.Store(0)
-	entry.lastEvent.Store(0)
-	return batch[0], entry
+	return batch[0]
 }
 
 func (s *state) addKeyChunk() []KeyID {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
@@ -140,28 +141,46 @@ func (r *restorer) buildShard(worker, shard int) error {
 	if err := r.insertBaseKeys(shard); err != nil {
 		return err
 	}
-	var sequences, keyHashes [cacheline.GroupLength]uint64
-	for next := 0; next < len(r.eventShards); {
-		count := 0
-		for ; count < cacheline.GroupLength; count++ {
-			distance := bytes.IndexByte(r.eventShards[next:], byte(shard))
-			if distance < 0 {
-				next = len(r.eventShards)
-				break
-			}
-			index := next + distance
-			sequences[count], keyHashes[count] = r.history.firstSequence+uint64(index), makeKeyHash(shard, r.eventKeys[index])
-			cacheline.PrefetchValue(&r.getEvent(sequences[count]).record)
-			next = index + 1
-		}
-		r.prefetchKnownKeys(sequences[:count], keyHashes[:count])
-		for i, sequence := range sequences[:count] {
-			if err := r.replayEvent(sequence, keyHashes[i], &r.pools[worker]); err != nil {
+	// The misses of one group overlap the replay of the previous one.
+	current, following := new(eventGroup), new(eventGroup)
+	nextIndex := r.fillEventGroup(current, shard, 0)
+	for current.count > 0 {
+		nextIndex = r.fillEventGroup(following, shard, nextIndex)
+		r.prefetchKnownKeys(current)
+		for i, sequence := range current.sequences[:current.count] {
+			if err := r.replayEvent(sequence, current.keyHashes[i], &r.pools[worker]); err != nil {
 				return err
 			}
 		}
+		current, following = following, current
 	}
 	return nil
+}
+
+// eventGroup holds consecutive events of one shard.
+type eventGroup struct {
+	count                int
+	sequences, keyHashes [cacheline.GroupLength]uint64
+	burst                cacheline.Burst
+}
+
+// fillEventGroup selects the events of shard from index on, and starts to load them and their hash slots.
+func (r *restorer) fillEventGroup(group *eventGroup, shard, index int) (nextIndex int) {
+	for group.count = 0; group.count < cacheline.GroupLength; group.count++ {
+		distance := bytes.IndexByte(r.eventShards[index:], byte(shard))
+		if distance < 0 {
+			index = len(r.eventShards)
+			break
+		}
+		index += distance
+		sequence := r.history.firstSequence + uint64(index)
+		group.sequences[group.count] = sequence
+		group.keyHashes[group.count] = makeKeyHash(shard, r.eventKeys[index])
+		cacheline.AddValue(&group.burst, r.getEvent(sequence))
+		index++
+	}
+	r.prefetchHashSlots(&group.burst, group.keyHashes[:group.count])
+	return index
 }
 
 // makeKeyHash returns the bits of a key's hash that the index uses.
@@ -170,13 +189,12 @@ func makeKeyHash(shard int, tag uint32) KeyHash {
 }
 
 // prefetchKnownKeys loads the records that replayEvent compares. An event that adds a key needs none.
-func (r *restorer) prefetchKnownKeys(sequences []uint64, keyHashes []KeyHash) {
+func (r *restorer) prefetchKnownKeys(group *eventGroup) {
 	var buffer [2 * cacheline.GroupLength]recordRef
 	refs := buffer[:0]
-	r.prefetchHashSlots(new(cacheline.Burst), keyHashes)
-	for i, keyHash := range keyHashes {
+	for i, keyHash := range group.keyHashes[:group.count] {
 		r.findEntry(keyHash, func(head recordRef) bool {
-			refs = append(refs, head, r.getEvent(sequences[i]).record)
+			refs = append(refs, head, r.getEvent(group.sequences[i]).record)
 			return true
 		})
 	}
@@ -203,7 +221,7 @@ func (r *restorer) insertBaseKeys(shard int) error {
 				if id, _ := r.findEntry(keyHashes[i], isDuplicate); id != 0 {
 					return fmt.Errorf("key %q has two values", r.getKey(id))
 				}
-				r.insertHashSlot(keyHashes[i], base.id)
+				*r.reserveHashSlot(keyHashes[i]) = makeHashSlot(keyHashes[i], base.id)
 			}
 		}
 	}
@@ -215,21 +233,27 @@ func (r *restorer) replayEvent(sequence, keyHash uint64, pool *keyIDPool) error 
 	if e.record == 0 {
 		return fmt.Errorf("event %d has no record", sequence)
 	}
-	id, entry := r.findRecordKey(e.record, keyHash)
-	isNewKey := id == 0
-	if isNewKey {
-		id, entry = r.allocateKey(pool)
-	}
-	if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
-		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
-	}
 	addedID := KeyID(0)
-	if isNewKey {
-		r.insertHashSlot(keyHash, id)
-		addedID = id
+	if id, entry := r.findRecordKey(e.record, keyHash); id != 0 {
+		r.linkEvent(entry, e, sequence)
+	} else {
+		addedID = r.addKey(pool, e.record, sequence<<chainDepthBits|1)
+		*r.reserveHashSlot(keyHash) = makeHashSlot(keyHash, addedID)
+	}
+	if e.record.isTombstone() && e.previous == 0 {
+		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
 	}
 	r.eventKeys[sequence-r.history.firstSequence] = uint32(addedID)
 	return nil
+}
+
+// addKey fills an entry that no reader can see yet. Atomic stores would each wait for all earlier cache misses.
+func (r *restorer) addKey(pool *keyIDPool, head recordRef, lastEvent uint64) KeyID {
+	id := r.takeKeyID(pool)
+	entry := r.getEntry(id)
+	*(*uint64)(unsafe.Pointer(&entry.head)) = uint64(head)
+	*(*uint64)(unsafe.Pointer(&entry.lastEvent)) = lastEvent
+	return id
 }
 
 // getChunkSequences returns the range of the retained events in the event chunk at chunkIndex.

@@ -96,8 +96,7 @@ func (p *slabParser) parseSlab(b *slab) error {
 
 func (p *slabParser) addBaseKey(ref recordRef, keyHash KeyHash) {
 	shard := getShardIndex(keyHash)
-	id, entry := p.allocateKey(p.pool)
-	entry.head.Store(uint64(ref))
+	id := p.addKey(p.pool, ref, 0)
 	p.baseKeys[shard] = append(p.baseKeys[shard], baseKey{id, uint32(keyHash)})
 	p.keyCounts[shard]++
 }

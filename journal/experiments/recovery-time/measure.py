@@ -149,7 +149,10 @@ try:
     load_time = time.monotonic()
     subprocess.run(build_fleet_command([0, 1, 2], "--scale 0.001 --duration 1s --warmup 0s"), capture_output=True)
     data_bytes = int(post_request(0, "maintenance/status", b"{}")["dbSizeInUse"])
-    print(f"loaded {data_bytes / 1e9:.2f} GB in {time.monotonic() - load_time:.0f} s", flush=True)
+    usage = pathlib.Path(f"/proc/{processes[0].pid}/smaps_rollup").read_text()
+    resident_kib, huge_kib = map(int, re.findall(r"^(?:Rss|AnonHugePages):\s*(\d+)", usage, re.M))
+    print(f"loaded {data_bytes / 1e9:.2f} GB in {time.monotonic() - load_time:.0f} s, "
+          f"{huge_kib >> 10} of {resident_kib >> 10} MiB in huge pages", flush=True)
     for step_name in options.steps:
         run_step(step_name)
 finally:
