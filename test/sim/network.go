@@ -175,10 +175,10 @@ func (w *network) deliverEnvelope(e *envelope) {
 	if e.stream == nil {
 		recipient.replica.ReceiveFrame(e.from.id, e.frame)
 	} else {
+		c.counters["snapshot transfer"]++
 		if err := recipient.replica.ReceiveSnapshot(e.from.id, e.frame, bytes.NewReader(e.stream)); err != nil {
 			panic(fmt.Sprintf("n%d sent an unreadable snapshot: %v", e.from.id, err))
 		}
-		c.counters["snapshot transfer"]++
 		recipient.hasReceivedSnapshot = true
 		if recipient.isDying {
 			c.counters["death during a snapshot transfer"]++
