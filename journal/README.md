@@ -27,6 +27,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [snapshots](snapshots.md) | Incremental files, pacing, and writing large values once |
 | | [catch-up-from-wal](catch-up-from-wal.md) | Memory and catch-up of a replica that was away |
 | | [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
+| | [recovery-pipeline](recovery-pipeline.md) | Rebuilds and backups without a second copy of the data |
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |
 | | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
 | | [write-path](write-path.md) | Proposing in groups, fair admission, and what limits the write rate |

@@ -1,0 +1,79 @@
+# Rebuilds, backups and the memory that they need
+
+A rebuild received the whole snapshot, then wrote its files one at a time. The old state stayed in memory meanwhile, and so did
+everything that a slow transfer or backup had captured. The memory plan therefore counted the state twice, and keys could fill 27% of 16 GiB.
+
+All figures are from [measure.py](experiments/recovery-time/measure.py): three replicas on one disk, with the 8 million records of `fleet` (2.1 GB of snapshot, 2.6 GB of quota).
+
+## Floors for 2.1 GB
+
+| Step | Seconds | Source |
+|---|---|---|
+| SHA-256, on each side | 1.1 | Profile of a backup |
+| Direct write, eight files at a time | About 1.3 | The first pipelined rebuild |
+| Direct read | 0.5-0.6 into the heap; 0.8-1.0 by the script's eight Python threads | Profile of a start |
+| Indexing on four cores | 0.55-0.85 | 2.1 to 3.1 s of CPU |
+
+A rebuild needs the write and the indexing, of which only the end overlaps: about 1.8 s. A backup is bound by SHA-256, at 1,900 MB/s.
+
+## Result
+
+A quiet 32-core machine, four cores per replica, no TLS, three alternating runs. The load is `fleet --scale 0.2 --rate 5 --read-factor 0.3` on the other two replicas, 133,000 requests a second.
+
+| | `1a5c2a9d` | Now |
+|---|---|---|
+| Rebuild, idle, s | 4.1, 4.2, 4.2 | 2.0, 2.4, 1.9 |
+| Rebuild under load, s | 9.4, 10.7, 9.4 | 3.7, 4.4, 3.3 |
+| Write p99 of its last three seconds, ms | 4-13 | 3-16 |
+| Backup to the same disk, MB/s | 192, 346, 316 | 777, 561, 855 |
+| Restart right after the load, s | 2.2, 2.8, 2.5 | 2.0, 2.5, 2.5 |
+| The script's plain read, s | 1.0, 1.0, 0.8 | 0.9, 0.9, 0.8 |
+
+The 19 s and 27-72 s that had been reported for `1a5c2a9d` were not reproduced. They came from a busy machine with five replicas.
+With peer TLS and all processes on four shared cores, an idle rebuild now takes 2.9, 3.2 and 2.7 s.
+
+The rebuild's log separates the two changes, in single runs on four shared cores:
+
+| Change | Phase | Before, s | After, s |
+|---|---|---|---|
+| XXH3 instead of SHA-256 between peers of 0.5; the heap is prefaulted | Until the last byte | 2.6 | 1.0, 1.5 |
+| Chunks are written as they arrive, eight at a time | From there until it is on disk | 2.2 | 0.35, 0.35 |
+
+Several streams were not built: one already outruns the disk, and a 10 Gbit/s link. A peer of 0.4 gets and sends the former format.
+
+A backup went from 262 to 436 MB/s when the replica hashed beside sending, and skipped the scans that can find nothing. It reached 427 and 763 when the client
+also received, hashed and wrote on three goroutines, started the writeback early and collected less often, and the remaining scan prefetched. Those are single runs on four shared cores.
+
+## No second copy
+
+| Design for the receiver | Verdict |
+|---|---|
+| Drop the old state when the transfer starts | The transfer can fail, and the next leader can then send entries instead. The replica would have to reload its state, or demand a snapshot, which 0.4 cannot do. Not built |
+| Receive to the disk, then swap the store behind a gate | Every reader needs the gate, and a missed one answers from an empty store. Not built |
+| **Receive to the disk, commit, and reopen the replica in the same process** | It equals a crash after the commit, which is already tested. Closing the client port is the gate |
+
+Reopening ends the clients' connections and reads the snapshot once more: 1.3 s instead of about 0.7 for indexing alone. So it happens only if both states exceed the memory plan.
+The leader used to keep the follower's next entries for 10 election timeouts of silence, which a large load exceeds. It now keeps them for 120, within the same size limit.
+
+| Design for the sender | Verdict |
+|---|---|
+| End a transfer or backup that retains too much | A full cluster under overwrites could never rebuild a replica over a slow link. Not built |
+| **Drop each chunk once it is sent, and move the unsent ones that the store has released to the disk** | The bound holds while the disk keeps up with the overwrites, as it must for the WAL |
+
+A stalled backup of 110 MB under a limit of 256 MiB, with every key overwritten twice, peaked at 290 MiB without that move, and at 225 with it.
+
+The default quota is half of the limit from 7 GiB on. Below that the fixed queues and buffers do not leave so much: it is 42% of 3 GiB and 30% of 1 GiB.
+Limits below 512 MiB keep their former quota. With 2 GiB and a full quota of 100-byte values, the replicas peaked at 1,241 MiB.
+
+**A cost that the larger quota exposed.** The start reserved huge pages for the whole quota. On a machine of 125 GiB that took 0.2 s and 115 MB instead of 0.03 s and 49 MB.
+It now reserves at most 9 GiB or twice the saved data, and collapses the heap that grows past that.
+
+## Restart: the target is missed
+
+The target is 1.5 times a plain read. A start reads for 0.55 s with mostly idle cores, indexes with all of them, and replays up to 0.8 s of log on one.
+
+`BenchmarkRestore` with 4 million keys on four cores of the quiet machine took 1.41, 1.04 and 0.96 s. With plain stores for new keys, and each group's prefetches overlapping
+the previous group's work, it took 1.13, 0.89 and 0.96 s. The ranges overlap, so that gain is not established. Prefetching ahead in the first pass gained nothing, and was dropped.
+
+Parsing each chunk while the next is read was not built. It is a fifth of the indexing, so it would save about 0.15 s, and a damaged snapshot would be found only after the
+state machine had been changed. The other passes need all chunks. Reaching the target takes an image that holds the indexes, and a shorter log.
