@@ -68,7 +68,20 @@ Limits below 512 MiB keep their former quota. With 2 GiB and a full quota of 100
 **A cost that the larger quota exposed.** The start reserved huge pages for the whole quota. On a machine of 125 GiB that took 0.2 s and 115 MB instead of 0.03 s and 49 MB.
 It now reserves at most 9 GiB or twice the saved data, and collapses the heap that grows past that.
 
-## Restart: the target is missed
+## 10 GB under a limit of 20 GiB
+
+One run with the default sizes, 10.3 GB of quota and 8.6 GB of snapshot. All processes shared four cores of a busy machine. The limit was the flag's, and no cgroup enforced it.
+
+| Step | Seconds | Peak MiB of that replica; of the leader |
+|---|---|---|
+| Restart | 5.8, against a plain read of 4.3 | 11,068; 11,213 |
+| Rebuild of an empty replica | 9.0 | 10,778; 11,213 |
+| Start of a full replica behind the leader's WAL, which receives a snapshot and reopens | **36.5** | 11,486; 13,080 |
+
+In the last row the transfer took 11 s until it was on disk, and the indexing after the reopening 11 s, several times that of the restart. The cause was not found.
+After the load, 11,114 of 11,213 MiB were in huge pages. A backup of this size and a rebuild under load have no figure: that run reached its time limit during the backup.
+
+## Restart: the target is missed for 2 GB
 
 The target is 1.5 times a plain read. A start reads for 0.55 s with mostly idle cores, indexes with all of them, and replays up to 0.8 s of log on one.
 
