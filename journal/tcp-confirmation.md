@@ -18,7 +18,7 @@ The connection's further writes share that `poll` until another connection makes
 |---|---|
 | `TestWriteWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite`, `TestChangeWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite` | Removed. The form of the second for Unix sockets stays |
 | `TestTimedOutWriteMarksConnectionAsSlow`, the tests of `ackLatency`, and the three `TestHeldRequest…` | Removed with their code |
-| `TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients` | Passes, as `TestSmallProxyAcceptsFirstWritesOfDistantClients` |
+| `TestKnownIssueSmallProxyRefusesFirstWritesOfDistantClients` | Removed with the held writes. It passes, but only while the replica commits its 144 MB a second, and so not with the race detector |
 | `TestKnownIssueFirstWriteOfDistantClientNeedsTwoRoundTrips` | Passes, as `TestFirstWriteOfDistantClientNeedsUnderTwoRoundTrips`. It replaces the test with three round trips |
 | `TestHandoverIgnoresAckOfEarlierPing`, `TestBlockedResponseEndsDuringConfirmation` | Use a Unix socket, because they need a PING |
 

@@ -76,27 +76,6 @@ func TestPipelinedWritesOfSlowTCPConnectionKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// The writes that arrive within one round trip exceed the limit of the waiting writes.
-func TestSmallProxyAcceptsFirstWritesOfDistantClients(t *testing.T) {
-	const clientCount = 600
-	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
-	proxy.Kill()
-	proxy.Environment = append(proxy.Environment, "GOMEMLIMIT=205MiB")
-	proxy.Start()
-	proxy.WaitUntilReady()
-	var writers errgroup.Group
-	for index := range clientCount {
-		conn := newGRPCConn(t, delayedReadConnection{dialHeldConn(t, "tcp", proxy.ClientAddress), 400 * time.Millisecond}, nil)
-		writers.Go(func() error {
-			defer conn.Close()
-			_, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, index), Value: make([]byte, 240_000)})
-			return err
-		})
-		time.Sleep(time.Second / clientCount)
-	}
-	testutil.RequireNoError(t, writers.Wait())
-}
-
 // PINGs for each write of a distant client would delay all other clients.
 func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
 	t.Parallel()
