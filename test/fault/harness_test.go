@@ -67,6 +67,8 @@ type scenarioOptions struct {
 	useTLS, useAuth bool
 	// useWriteCache makes cutPower also drop the writes that reached a disk after its last flush.
 	useWriteCache bool
+	// hasPrimitives is audit.Config.HasPrimitives.
+	hasPrimitives bool
 }
 
 func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults func(*harness)) {
@@ -113,6 +115,7 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	t.Cleanup(h.saveLogs)
 	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: h.listProxyAddresses(), TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
 	config.Coordination = audit.CoordinationFull
+	config.HasPrimitives = options.hasPrimitives
 	if *founderPath != "" {
 		config.Coordination = audit.CoordinationAbsent
 	}

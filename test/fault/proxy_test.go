@@ -24,14 +24,16 @@ func TestRackProxyFailuresWithAuth(t *testing.T) {
 
 // TestRandomFaultsWithProxyFaults precedes each fault of TestRandomFaults with one of the proxies.
 func TestRandomFaultsWithProxyFaults(t *testing.T) {
-	runScenario(t, func(h *harness) {
-		pauseRackProxies := func() { h.pauseRackProxies(time.Duration(h.random.Int64N(int64(faultDuration)))) }
-		proxyFaults := []func(){h.replaceProxies, h.restartProxies, pauseRackProxies}
-		roundCount := 0
-		for ; h.recorder.ReadClock() < *randomDuration && !h.t.Failed(); roundCount++ {
-			proxyFaults[roundCount%len(proxyFaults)]()
-			h.injectRandomFault()
-		}
-		h.logStep("injected %d pairs of faults with -seed %d", roundCount, *randomSeed)
-	})
+	runScenario(t, (*harness).injectRandomFaultPairs)
+}
+
+func (h *harness) injectRandomFaultPairs() {
+	pauseRackProxies := func() { h.pauseRackProxies(time.Duration(h.random.Int64N(int64(faultDuration)))) }
+	proxyFaults := []func(){h.replaceProxies, h.restartProxies, pauseRackProxies}
+	roundCount := 0
+	for ; h.recorder.ReadClock() < *randomDuration && !h.t.Failed(); roundCount++ {
+		proxyFaults[roundCount%len(proxyFaults)]()
+		h.injectRandomFault()
+	}
+	h.logStep("injected %d pairs of faults with -seed %d", roundCount, *randomSeed)
 }

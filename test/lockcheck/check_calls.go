@@ -28,9 +28,10 @@ func (c *Call) getRevision() int64 {
 	return 0
 }
 
-// checkResponses requires that revisions follow real time, and that each response shows the state at its revision.
-func (h *history) checkResponses() {
-	byStart := slices.SortedStableFunc(slices.Values(h.Calls), func(left, right Call) int {
+// checkRevisionOrder requires that revisions follow real time. It passes each call to visit, with an upper bound of
+// the cluster's revision at the end of the call.
+func (r *Record) checkRevisionOrder(report ReportFunc, visit func(call Call, maxRevision int64)) {
+	byStart := slices.SortedStableFunc(slices.Values(r.Calls), func(left, right Call) int {
 		return cmp.Compare(left.Start, right.Start)
 	})
 	// maxRevisions[index] is the lowest revision of byStart[index:], which bounds that of each call that ended before.
@@ -43,8 +44,15 @@ func (h *history) checkResponses() {
 			return byStart[index].Start > call.End
 		})]
 		if call.getRevision() > maxRevision {
-			h.report(checkerResponses, "a call that started after %v returned revision %d", call, maxRevision)
+			report(checkerResponses, "a call that started after %v returned revision %d", call, maxRevision)
 		}
+		visit(call, maxRevision)
+	}
+}
+
+// checkResponses requires that each response shows the state at its revision.
+func (h *history) checkResponses() {
+	h.checkRevisionOrder(h.report, func(call Call, maxRevision int64) {
 		if call.Response != nil && !h.isResponseValid(&call) {
 			h.report(checkerResponses, "%v does not match the events up to its revision", call)
 		}
@@ -55,7 +63,7 @@ func (h *history) checkResponses() {
 				h.report(checkerResponses, "%v failed, but %+v is intact at revision %d", call, contender, maxRevision)
 			}
 		}
-	}
+	})
 }
 
 func (h *history) findContender(key []byte, token, revision int64) Event {

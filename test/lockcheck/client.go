@@ -36,7 +36,8 @@ type Client struct {
 	// ID is unique among the clients of a Record.
 	ID int
 
-	valueCount int
+	valueCount     int
+	usesPrimitives bool
 }
 
 func (c *Client) drawChance(probability float64) bool { return c.Random.Float64() < probability }
@@ -66,8 +67,13 @@ func (c *Client) sendCall(request, response proto.Message) error {
 	} else {
 		call.Reason = pb.GetFailure(err).GetReason()
 	}
-	c.UpdateRecord(func(record *Record) { record.Calls = append(record.Calls, call) })
+	c.RecordCall(call)
 	return err
+}
+
+// RecordCall adds call to the Record.
+func (c *Client) RecordCall(call Call) {
+	c.UpdateRecord(func(record *Record) { record.Calls = append(record.Calls, call) })
 }
 
 // RecordHold ends hold now, or at deadline if that is earlier.

@@ -1,6 +1,7 @@
 package lockcheck
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type contender struct {
 	deadline         time.Duration
 	// isMarked makes the holder work on until its deadline, instead of releasing the lock.
 	isMarked bool
+	// job is nil, except for a worker whose claim the client has seen.
+	job *pb.Job
 }
 
 // RunContenders sends every command of the Coordination service, on two leases at a time.
@@ -68,6 +71,8 @@ func (s *session) sendNextCall(other *session, canWait bool) {
 		s.abandonLease()
 	case choice < 10 || s.ReadClock() > s.renewalTime+TTL/4:
 		s.renewLease()
+	case (choice < 25 || len(s.contenders) == 0) && s.usesPrimitives:
+		s.acquirePrimitive()
 	case choice < 25 || len(s.contenders) == 0:
 		s.acquireLock()
 	default:
@@ -77,10 +82,14 @@ func (s *session) sendNextCall(other *session, canWait bool) {
 
 func (s *session) useContender(target *contender, other *session, canWait bool) {
 	switch choice := s.Random.IntN(100); {
+	case target.isMarked && s.usesPrimitives && choice < 30:
+		s.releasePrimitive(target)
 	case target.isMarked:
 		s.verifyContenders()
 	case choice < 8 && other.state == sessionReady:
 		s.transferContender(target, other)
+	case target.Form == formWorker && choice < 90:
+		s.useWorker(target)
 	case choice < 16:
 		request := &pb.ProclaimRequest{
 			Key: target.key, Lease: s.lease, Epoch: s.epoch, Token: target.Token, Value: s.CreateValue(),
@@ -118,19 +127,23 @@ func (s *session) acquireLock() {
 		OnlyIfFree: s.drawChance(0.2), ChecksLossRevision: s.drawChance(0.9),
 	}
 	var response pb.AcquireResponse
-	if !s.sendCommand(request, &response) || response.Contender.GetToken() != response.Header.Revision {
-		return
+	if s.sendCommand(request, &response) && response.Contender.GetToken() == response.Header.Revision {
+		s.addContender(name, response.Contender, nil)
 	}
-	token := response.Contender.Token
+}
+
+// addContender takes a contender that the last command has created or returned unchanged.
+func (s *session) addContender(name string, described *pb.Contender, job *pb.Job) {
+	token := described.Token
 	if slices.ContainsFunc(s.contenders, func(known *contender) bool { return known.Token == token }) {
 		return
 	}
 	created := &contender{
-		Hold: Hold{Name: name, Form: FormCoordination, Token: token},
-		key:  response.Contender.Key, verifiedRevision: token, deadline: s.renewalTime + TTL,
+		Hold: Hold{Name: name, Form: described.Form, Token: token},
+		key:  described.Key, verifiedRevision: token, deadline: s.renewalTime + TTL, job: job,
 	}
 	s.contenders = append(s.contenders, created)
-	if response.Contender.State == stateGranted {
+	if described.State == stateGranted {
 		s.recordGrant(created)
 	}
 }
@@ -224,15 +237,20 @@ func (s *session) verifyContenders() (isListed bool) {
 			s.dropContender(known)
 			continue
 		}
-		if unknown[index].State == stateGranted {
+		listed := unknown[index]
+		if listed.State == stateGranted {
 			s.recordGrant(known)
+			known.job = decodeJob(listed.Form, listed.Value)
 		}
-		known.isMarked = unknown[index].State == stateBroken
+		known.isMarked = listed.State == stateBroken
 		if !known.isMarked {
 			known.verifiedRevision = response.Header.Revision
 			known.deadline = s.renewalTime + TTL
 		}
-		unknown = slices.Delete(unknown, index, index+1)
+		unknown = slices.DeleteFunc(unknown, func(other *pb.Contender) bool {
+			isGrantedName := listed.Form == formAnyWaiter && bytes.Equal(other.Name, listed.Value)
+			return other.Token == listed.Token || isGrantedName
+		})
 	}
 	for _, listed := range unknown {
 		s.releaseContender(listed.Key, listed.Token)

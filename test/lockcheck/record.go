@@ -23,6 +23,8 @@ const (
 	FormServiceCall  = pb.ContenderForm_CONTENDER_FORM_SERVICE_CALL
 	FormClientKey    = pb.ContenderForm_CONTENDER_FORM_CLIENT_KEY
 	FormTryLock      = pb.ContenderForm_CONTENDER_FORM_TRY_LOCK
+	formWorker       = pb.ContenderForm_CONTENDER_FORM_WORKER
+	formAnyWaiter    = pb.ContenderForm_CONTENDER_FORM_ANY_WAITER
 )
 
 // The names under which violations are reported.
@@ -97,9 +99,13 @@ type Call struct {
 	Response proto.Message
 	// Reason is set if the error proves that the request changed nothing.
 	Reason pb.Failure_Reason
-	Start  time.Duration
-	End    time.Duration
+	// IsRefused is the same proof from package client. The response of such a call has no header.
+	IsRefused bool
+	Start     time.Duration
+	End       time.Duration
 }
+
+func (c *Call) hasFailed() bool { return c.Reason != 0 || c.IsRefused }
 
 // String implements fmt.Stringer.
 func (c Call) String() string {
@@ -128,14 +134,7 @@ func CheckRecord(record *Record, report ReportFunc) {
 		lifetimes:   map[int64]*lifetime{},
 		valueWrites: map[string][]int64{},
 	}
-	for events := record.Events; len(events) > 0; {
-		count := slices.IndexFunc(events, func(event Event) bool { return event.Revision != events[0].Revision })
-		if count < 0 {
-			count = len(events)
-		}
-		h.addRevision(events[:count])
-		events = events[count:]
-	}
+	record.visitRevisions(h.addRevision)
 	h.checkNoGrantIsDue("at the end")
 	if queue := h.getLatestState(record.Names.GetBlocked()).queue; len(queue) > 1 {
 		report(checkerOrphans, "%d keys of canceled calls exist at the end, the first %+v", len(queue)-1, queue[1])
@@ -144,6 +143,18 @@ func CheckRecord(record *Record, report ReportFunc) {
 	h.checkResponses()
 	h.checkEpochs()
 	h.checkLossRevisions()
+}
+
+// visitRevisions passes the events of each revision to visit.
+func (r *Record) visitRevisions(visit func([]Event)) {
+	for events := r.Events; len(events) > 0; {
+		count := slices.IndexFunc(events, func(event Event) bool { return event.Revision != events[0].Revision })
+		if count < 0 {
+			count = len(events)
+		}
+		visit(events[:count])
+		events = events[count:]
+	}
 }
 
 // CountOutcomes counts the calls, holds and events by kind, to show what a run has exercised.

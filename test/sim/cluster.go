@@ -42,6 +42,8 @@ type clusterConfig struct {
 	hasLargeValues bool
 	// hasBatches adds writes and reads of many keys, on stores that treat them as large.
 	hasBatches bool
+	// hasPrimitives selects the clients of lockcheck.ListPrimitiveRuns.
+	hasPrimitives bool
 	// hasReplacements adds the fault that runs two processes of one member.
 	hasReplacements bool
 	// schedules holds those between which each process switches. Without any, it keeps the initial one.

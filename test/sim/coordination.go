@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,13 @@ var commandKinds = map[string]command.Kind{
 	"TransferRequest":    command.KindTransfer,
 	"BreakRequest":       command.KindBreak,
 	"RaiseEpochRequest":  command.KindRaiseEpoch,
+	"AcquireAllRequest":  command.KindAcquireAll,
+	"AcquireAnyRequest":  command.KindAcquireAny,
+	"SubmitRequest":      command.KindSubmit,
+	"ClaimRequest":       command.KindClaim,
+	"CompleteRequest":    command.KindComplete,
+	"ArriveRequest":      command.KindArrive,
+	"AddRequest":         command.KindAdd,
 	"RenewRequest":       command.KindLeaseRenew,
 	"TxnRequest":         command.KindTxn,
 	"LeaseRevokeRequest": command.KindLeaseRevoke,
@@ -43,6 +51,8 @@ type lockEnvironment struct {
 	*cluster
 	endTime  time.Duration
 	maxPause time.Duration
+	// isReliable sends each request to a member, without a delay and with a long timeout.
+	isReliable bool
 	// suspend returns when resume is called, or at once after the run.
 	suspend func(struct{}) bool
 	resume  func() (struct{}, bool)
@@ -57,24 +67,45 @@ func (c *cluster) startLockClients(duration time.Duration) (finishClients func()
 		(*lockcheck.Client).RunTryLocks,
 		(*lockcheck.Client).RunClientKeys,
 		func(client *lockcheck.Client) { client.RunBreaks(batchPrefix) })
+	if c.config.hasPrimitives {
+		runs = lockcheck.ListPrimitiveRuns(false, batchPrefix)
+	}
 	var finishFunctions []func()
 	for index, run := range runs {
 		maxPause := drawElement(c.random, 10*time.Millisecond, 40*time.Millisecond, 200*time.Millisecond)
 		e := &lockEnvironment{cluster: c, endTime: c.now + duration, maxPause: maxPause}
-		client := &lockcheck.Client{Environment: e, Names: lockNames, Random: c.deriveRandom(), ID: index}
-		var finish func()
-		e.resume, finish = iter.Pull(func(yield func(struct{}) bool) {
-			e.suspend = yield
-			run(client)
-		})
-		finishFunctions = append(finishFunctions, finish)
-		e.resume()
+		finishFunctions = append(finishFunctions, e.startClient(index, run))
 	}
 	return func() {
 		for _, finish := range finishFunctions {
 			finish()
 		}
 	}
+}
+
+// startClient returns the function that ends the client's coroutine.
+func (e *lockEnvironment) startClient(clientID int, run func(*lockcheck.Client)) (finish func()) {
+	client := &lockcheck.Client{Environment: e, Names: lockNames, Random: e.deriveRandom(), ID: clientID}
+	e.resume, finish = iter.Pull(func(yield func(struct{}) bool) {
+		e.suspend = yield
+		run(client)
+	})
+	e.resume()
+	return finish
+}
+
+// drainQueues follows the recovery, and gives a worker livenessTimeout for the remaining items.
+func (c *cluster) drainQueues() {
+	e := &lockEnvironment{cluster: c, endTime: c.now + livenessTimeout, maxPause: time.Millisecond, isReliable: true}
+	isDone := false
+	defer e.startClient(0, func(client *lockcheck.Client) {
+		client.DrainQueues()
+		isDone = true
+	})()
+	for !isDone {
+		c.runFor(pollInterval)
+	}
+	c.checkRecovery()
 }
 
 // waitForCompletion calls start, and reports whether its argument was called within timeout.
@@ -99,7 +130,7 @@ func (e *lockEnvironment) waitForCompletion(timeout time.Duration, start func(co
 
 // drawTransitTime returns the delay between a client and a replica, which sometimes exceeds the client's timeout.
 func (e *lockEnvironment) drawTransitTime() time.Duration {
-	if e.drawChance(0.03) {
+	if !e.isReliable && e.drawChance(0.03) {
 		return e.drawDuration(2 * e.config.electionTimeout)
 	}
 	return e.drawDuration(time.Millisecond)
@@ -107,6 +138,13 @@ func (e *lockEnvironment) drawTransitTime() time.Duration {
 
 // sendToAnyNode reports whether submit has called complete before the client's timeout.
 func (e *lockEnvironment) sendToAnyNode(submit func(n *node, complete func())) bool {
+	if e.isReliable {
+		return e.waitForCompletion(2*e.config.electionTimeout, func(complete func()) {
+			if n := e.getNode(drawElement(e.random, e.checker.membership...).ID); n.isRunning() {
+				submit(n, complete)
+			}
+		})
+	}
 	timeout := e.drawDuration(e.config.electionTimeout)
 	return e.waitForCompletion(timeout, func(complete func()) {
 		e.scheduleAfter(e.drawTransitTime(), func() {
@@ -174,6 +212,14 @@ func (n *node) submitLockRequest(request proto.Message) *operation {
 			},
 			checkSuccess: checkSuccess,
 		})
+	case *coordinationpb.ListQueuesRequest:
+		return n.submitQuery(&operation{
+			description: description,
+			evaluate: func(query *fsm.Query, options *fsm.QueryOptions) ([]byte, error) {
+				return query.ReadQueues(options, request)
+			},
+			checkSuccess: checkSuccess,
+		})
 	case *coordinationpb.RenewRequest:
 		checkSuccess = func(o *operation) {
 			var response coordinationpb.RenewResponse
@@ -209,7 +255,11 @@ func (k *checker) recordLockEvents(changes []change) (remaining []change) {
 
 // checkLockRecord must follow the end of the clients.
 func (k *checker) checkLockRecord() {
-	lockcheck.CheckRecord(&k.lockRecord, reportViolation)
+	if k.cluster.config.hasPrimitives {
+		maps.Copy(k.cluster.counters, lockcheck.CheckPrimitives(&k.lockRecord, reportViolation))
+	} else {
+		lockcheck.CheckRecord(&k.lockRecord, reportViolation)
+	}
 	for name, count := range k.lockRecord.CountOutcomes() {
 		k.cluster.counters[name] += count
 	}

@@ -93,11 +93,18 @@ func (k *checker) checkDeletion(changes []change, previous version) {
 	}
 	k.cluster.counters["lease end"]++
 	lease.recordEnd(k.cluster.now)
+	// A put can move a contender of the unprotected name to another lease than that of the rest of its group.
+	endsMovedGroup := k.cluster.config.hasPrimitives && slices.ContainsFunc(changes, func(c change) bool {
+		return strings.HasPrefix(c.key, lockNames.GetUnprotected()+"/")
+	})
 	for key := range k.history.keys {
 		isDeleted := slices.Contains(changes, change{key: key, revision: revision})
 		current := k.history.getVersion(key, revision-1)
 		// A guard also ends with its holder's key, which a put may have moved to this lease.
 		isGuardOfBoundKey := lockNames.HasKey(current.value) && k.history.getVersion(current.value, revision-1).lease == lease.id
+		if isDeleted && endsMovedGroup && lockNames.HasKey(key) {
+			continue
+		}
 		if isBound := current.lease == lease.id || isGuardOfBoundKey; isDeleted != isBound {
 			reportViolation(checkerExpiry, "end of lease %d at revision %d: %s has isDeleted %t and isBound %t", lease.id, revision, key, isDeleted, isBound)
 		}

@@ -27,6 +27,8 @@ const (
 	firstStreamedReplaySeed = 250_000_000
 	// The seeds from firstCoordinationSeed up to firstStreamedReplaySeed add the clients of package lockcheck.
 	firstCoordinationSeed = 125_000_000
+	// The seeds from firstPrimitiveSeed up to firstStreamedReplaySeed set clusterConfig.hasPrimitives as well.
+	firstPrimitiveSeed = 200_000_000
 	// The seeds from firstReopeningSeed up to firstCoordinationSeed set clusterConfig.maxStateBytes.
 	firstReopeningSeed = 100_000_000
 )
@@ -79,6 +81,11 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.initialVersion = drawElement(random, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
 		config.hasBatches = seed%8 == 0
 	}
+	if hasLockClients && seed >= firstPrimitiveSeed {
+		config.hasPrimitives = true
+		config.hasBatches = seed%4 == 0
+		config.maxRecoveredBytes = drawElement[int64](random, 0, 0, 1000)
+	}
 	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
@@ -115,6 +122,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		faults.stopFaults()
 		c.checkRecovery()
 		finishLockClients()
+		if config.hasPrimitives {
+			c.drainQueues()
+		}
 		c.checker.checkLockRecord()
 		if c.drawChance(0.2) {
 			faults.checkIdleMajority()

@@ -51,7 +51,8 @@ func CheckHistory(history *History) (violations []Violation) {
 	for _, checker := range checkers {
 		checker.check(history, changes, func(format string, arguments ...any) { report(checker.name, format, arguments...) })
 	}
-	lockcheck.CheckRecord(history.buildLockRecord(), report)
+	lockcheck.CheckRecord(history.addLockEvents(history.Coordination), report)
+	lockcheck.CheckPrimitives(history.addLockEvents(history.Primitives), report)
 	return violations
 }
 

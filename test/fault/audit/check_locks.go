@@ -14,9 +14,8 @@ import (
 	"quorate/test/lockcheck"
 )
 
-// buildLockRecord returns h.Coordination with its events.
-func (h *History) buildLockRecord() *lockcheck.Record {
-	record := h.Coordination
+// addLockEvents returns record with its events.
+func (h *History) addLockEvents(record lockcheck.Record) *lockcheck.Record {
 	for index := range h.Changes {
 		if change := &h.Changes[index]; record.Names.HasKey(change.Key) {
 			record.Events = append(record.Events, lockcheck.Event{
@@ -26,6 +25,14 @@ func (h *History) buildLockRecord() *lockcheck.Record {
 		}
 	}
 	return &record
+}
+
+// CountPrimitiveCases shows what the clients of Config.HasPrimitives have exercised. CheckHistory has the violations.
+func (h *History) CountPrimitiveCases() map[string]int {
+	record := h.addLockEvents(h.Primitives)
+	counts := lockcheck.CheckPrimitives(record, func(string, string, ...any) {})
+	maps.Copy(counts, record.CountOutcomes())
+	return counts
 }
 
 // getGuardedKey returns the key to which a lock's holders write their tokens.

@@ -34,8 +34,9 @@ type History struct {
 	// WorkIntervals are acquisitions of one lock whose holders, when told to stop, work until their leases can expire.
 	WorkIntervals []Acquisition
 	LockRounds    []LockRound
-	// Coordination has no events, which are among Changes.
+	// Coordination and Primitives have no events, which are among Changes.
 	Coordination lockcheck.Record
+	Primitives   lockcheck.Record
 	Isolations   []Isolation
 	Grants       []Grant
 	// Denials describes the requests with valid credentials that were refused for their credentials.
@@ -91,7 +92,7 @@ type Change struct {
 	Revision, CreateRevision, Version, Lease int64
 	IsDelete                                 bool
 	ReceiveTime                              time.Duration
-	// State is recorded only for the keys of History.Coordination.
+	// State is recorded only for the keys of History.Coordination and History.Primitives.
 	State coordinationpb.ContenderState
 }
 

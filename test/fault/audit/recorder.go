@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"quorate/client"
+	"quorate/test/lockcheck"
 )
 
 const (
@@ -45,6 +46,8 @@ type Config struct {
 	// OperationTimeout, if set, replaces the timeout of 2 s for the reads and writes of registers.
 	OperationTimeout time.Duration
 	Coordination     CoordinationSupport
+	// HasPrimitives adds the clients of lockcheck.CheckPrimitives. It needs CoordinationFull.
+	HasPrimitives bool
 }
 
 // CoordinationSupport says when the endpoints serve the Coordination service.
@@ -77,6 +80,8 @@ type Recorder struct {
 	libraries []*client.Client
 	// longHolderLibrary is nil or the client of startLongHolders.
 	longHolderLibrary *client.Client
+	// primitiveLibraries are the clients of startPrimitiveWorkers.
+	primitiveLibraries []*client.Client
 	// blockedLease holds the blocked lock of package lockcheck.
 	blockedLease clientv3.LeaseID
 	// With auth, accessEndpoints is endpoints without a token, and rootEndpoints has root's client of each replica.
@@ -108,6 +113,9 @@ func StartRecorder(config Config) (*Recorder, error) {
 	if err == nil && config.Coordination == CoordinationFull {
 		r.history.Coordination.Names = r.getLockNames()
 		err = r.startCoordinationWorkers(workerContext)
+	}
+	if err == nil && config.HasPrimitives {
+		err = r.startPrimitiveWorkers(workerContext)
 	}
 	if err != nil {
 		r.Close()
@@ -227,6 +235,11 @@ func (r *Recorder) updateHistory(update func(*History)) {
 	update(&r.history)
 }
 
+// RecordLease adds a lease of another client for the checkers of expiry. Its key must start with GetKeyPrefix.
+func (r *Recorder) RecordLease(lease Lease) {
+	r.updateHistory(func(history *History) { history.Leases = append(history.Leases, lease) })
+}
+
 // RecordIsolation adds an interval for the minority-refusal checker.
 func (r *Recorder) RecordIsolation(isolation Isolation) {
 	r.updateHistory(func(history *History) { history.Isolations = append(history.Isolations, isolation) })
@@ -272,7 +285,7 @@ func (r *Recorder) GetCounts() (counts map[string]int) {
 
 // CountLockOutcomes is GetCounts for the clients of package lockcheck. It takes time linear in the history.
 func (r *Recorder) CountLockOutcomes() (counts map[string]int) {
-	r.updateHistory(func(history *History) { counts = history.buildLockRecord().CountOutcomes() })
+	r.updateHistory(func(history *History) { counts = history.addLockEvents(history.Coordination).CountOutcomes() })
 	return counts
 }
 
@@ -323,6 +336,10 @@ func (r *Recorder) CheckCoverage() error {
 		required = slices.Concat(required, coordinationCounters, []string{blockedCallCounter})
 		maps.Copy(counts, r.CountLockOutcomes())
 	}
+	if r.config.HasPrimitives {
+		required = slices.Concat(required, libraryPrimitiveCounters, lockcheck.PrimitiveCases)
+		r.updateHistory(func(history *History) { maps.Copy(counts, history.CountPrimitiveCases()) })
+	}
 	if missing := slices.DeleteFunc(required, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
 		return fmt.Errorf("the history has no %q", missing)
 	}
@@ -336,6 +353,9 @@ func (r *Recorder) Finish() (*History, error) {
 	r.workers.Wait()
 	if r.config.Coordination == CoordinationFull {
 		r.waitForBlockedQueue()
+	}
+	if r.config.HasPrimitives {
+		r.drainPrimitives()
 	}
 	var finalRevision int64
 	// Every watcher's range includes the marker, and each stops when it receives it.
@@ -400,7 +420,7 @@ func (r *Recorder) readState(target endpoint, revision int64) (map[string]KeySta
 func (r *Recorder) Close() {
 	r.stopWorkers()
 	r.stopWatchers()
-	for _, library := range r.libraries {
+	for _, library := range slices.Concat(r.libraries, r.primitiveLibraries) {
 		library.Close()
 	}
 	for _, target := range slices.Concat(r.endpoints, r.accessEndpoints, r.rootEndpoints, []endpoint{r.balanced}) {

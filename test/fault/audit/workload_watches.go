@@ -159,7 +159,7 @@ func (w *watcher) handleEvents(headerRevision int64, events []*mvccpb.Event) {
 			Key: string(event.Kv.Key), Value: string(event.Kv.Value), IsDelete: event.Type == mvccpb.DELETE, ReceiveTime: receiveTime,
 			Revision: event.Kv.ModRevision, CreateRevision: event.Kv.CreateRevision, Version: event.Kv.Version, Lease: event.Kv.Lease,
 		}
-		if !change.IsDelete && r.getLockNames().HasKey(change.Key) {
+		if !change.IsDelete && (r.getLockNames().HasKey(change.Key) || r.getPrimitiveNames().HasKey(change.Key)) {
 			change.State = coordinationpb.ContenderState(layout.GetState(event.Kv))
 		}
 		changes = append(changes, change)
