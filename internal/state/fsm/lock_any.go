@@ -158,6 +158,11 @@ func (m *Machine) createAnyWaiter(request *wire.AcquireAnyRequest, origin coord.
 	if first == nil || (first.Set != nil && m.findFirstUnadmitted(first) == nil) {
 		name = set.FindFreeName(m.store.GetRevision()+1, m.isUnused)
 	}
+	if name != nil && m.findLongestAnyWaiter(name) != nil {
+		// The grant of an older waiter of another set is in the backlog.
+		name = nil
+		m.touchName(set.QueueName)
+	}
 	waiterKey := coord.FormatKey(set.QueueName, request.Lease)
 	put := wire.PutRequest{Key: waiterKey, Value: request.Value, Lease: request.Lease}
 	if name == nil {

@@ -235,3 +235,20 @@ func TestNameOfStoredSetCannotBecomeAQueue(t *testing.T) {
 	m.submitItems(freeName, 1)
 	m.requireFailure(buildAcquireAny(1, freeName, "c"), mismatch)
 }
+
+func TestNewWaiterTakesNoNameOfAnOlderWaiterInTheBacklog(t *testing.T) {
+	const waiterCount = 300
+	names := listNumberedNames("b", waiterCount)
+	m := buildLockMachine(t, lockShape{leaseCount: waiterCount + 2})
+	for _, name := range names {
+		m.acquireLock(name, getMixLeaseID(waiterCount))
+	}
+	for index := range waiterCount {
+		m.acquireAny(buildAcquireAny(getMixLeaseID(index), names...))
+	}
+	m.applyRequest(&pb.LeaseRevokeRequest{ID: getMixLeaseID(waiterCount)})
+	requireEqual(t, "whether the backlog is empty", m.locks.Backlog.IsEmpty(), false)
+	waiter := m.acquireAny(buildAcquireAny(getMixLeaseID(waiterCount+1), append(names, "c")...)).Contender
+	m.drainLockBacklog()
+	requireEqual(t, "the name of the new waiter", string(m.readRecord(string(waiter.Key)).Value), "c")
+}
