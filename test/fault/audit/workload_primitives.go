@@ -175,16 +175,22 @@ func recordLibraryCall(c *lockcheck.Client, call lockcheck.Call, err error) {
 func (u libraryUser) runSubmissions(c *lockcheck.Client) {
 	queue := u.library.Queue(c.Names.GetQueue())
 	queue.MaxAttempts = lockcheck.MaxAttempts
-	for c.PauseClient() && c.PauseClient() {
+	// The longer pause lets the workers keep up.
+	for sleepFor(u.ctx, 2*u.config.RequestInterval) {
 		item := c.CreateItem()
 		response := &coordinationpb.SubmitResponse{}
 		request := &coordinationpb.SubmitRequest{Items: []*coordinationpb.Item{item}}
 		call := lockcheck.Call{Request: request, Response: response, Start: c.ReadClock()}
 		ctx, cancel := u.drawContext()
 		submitted := client.Item{ID: string(item.Id), Value: string(item.Value), Priority: item.Priority}
+		if rand.IntN(2) == 0 {
+			// The package chooses one, and then reads no revision.
+			submitted.ID = ""
+		}
 		submissions, err := queue.Submit(ctx, submitted)
 		cancel()
 		if err == nil {
+			item.Id = []byte(submissions[0].ID)
 			u.incrementCount(librarySubmissionCounter)
 		}
 		if err == nil && submissions[0].IsDuplicate {
