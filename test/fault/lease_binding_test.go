@@ -35,7 +35,8 @@ const (
 func (h *harness) startLeaseBindings() (stopBindings func()) {
 	address := "unix:" + filepath.Join(testutil.MakeMemoryDirectory(h.t), "socket")
 	upstreamFlags := h.BuildClientFlags(h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress)
-	proxy := cluster.NewProcess(h.t, "socket-proxy", slices.Concat([]string{"proxy", "--listen", address}, upstreamFlags)...)
+	arguments := slices.Concat([]string{"proxy", "--listen", address}, upstreamFlags)
+	proxy := cluster.NewProcess(h.t, "socket-proxy", arguments...)
 	proxy.Start()
 	config := client.Config{Endpoints: []string{address}, TTL: boundTTL}
 	if h.userName != "" {

@@ -32,7 +32,8 @@ func TestPrimitivesUnderFaults(t *testing.T) {
 		h.checkScenario = func(history *audit.History) {
 			h.logStep("recorded of the primitives %v", history.CountPrimitiveCases())
 			for _, replica := range h.Replicas {
-				h.logStep("%s installed %d snapshots", replica.Name, strings.Count(replica.ReadLog(), installationLogText))
+				snapshotCount := strings.Count(replica.ReadLog(), installationLogText)
+				h.logStep("%s installed %d snapshots", replica.Name, snapshotCount)
 			}
 		}
 	})

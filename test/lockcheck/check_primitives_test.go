@@ -108,8 +108,12 @@ func TestEachCheckerOfPrimitivesDetectsItsViolations(t *testing.T) {
 		expectedText string
 		corrupt      func(*Record)
 	}{
-		{checkerCapacity, "3 holders at revision 4", func(r *Record) { r.findEvent(4, "/lock1/3").State = stateGranted }},
-		{checkerCapacity, "2 holders at revision 3", func(r *Record) { r.findEvent(3, "/lock1/2").Value = "exclusive" }},
+		{checkerCapacity, "3 holders at revision 4", func(r *Record) {
+			r.findEvent(4, "/lock1/3").State = stateGranted
+		}},
+		{checkerCapacity, "2 holders at revision 3", func(r *Record) {
+			r.findEvent(3, "/lock1/2").Value = "exclusive"
+		}},
 		{checkerCapacity, "at its start", func(r *Record) { r.Holds[2].Start = 4 }},
 		{checkerExclusion, "without notice", func(r *Record) { r.Holds[0].End = 6 }},
 		{checkerExclusion, "at no revision", func(r *Record) { r.Holds[0].Token = 5 }},
@@ -141,13 +145,19 @@ func TestEachCheckerOfPrimitivesDetectsItsViolations(t *testing.T) {
 		{checkerJobs, "without attempts", func(r *Record) { r.findEvent(15, "/results/x").Key = "/queue/dead/x" }},
 		{checkerJobs, "neither completed", func(r *Record) { r.appendEvent("/queue/items/y", "data", 0) }},
 		{checkerJobs, "was added at", func(r *Record) { r.Calls[0].Request.(*pb.SubmitRequest).Items[0].Id = nil }},
-		{checkerJobs, "was completed at", func(r *Record) { r.Calls[1] = Call{Request: r.Calls[1].Request, IsRefused: true} }},
+		{checkerJobs, "was completed at", func(r *Record) {
+			r.Calls[1] = Call{Request: r.Calls[1].Request, IsRefused: true}
+		}},
 		{checkerClaims, "attempt 2 cannot follow", func(r *Record) { r.deleteEvent(13, "/queue/5") }},
-		{checkerClaims, "attempt 1 cannot follow", func(r *Record) { r.findEvent(14, "/queue/6").Value = encodeJob(t, 1) }},
+		{checkerClaims, "attempt 1 cannot follow", func(r *Record) {
+			r.findEvent(14, "/queue/6").Value = encodeJob(t, 1)
+		}},
 		{checkerClaims, "no item of its queue", func(r *Record) { r.findEvent(11, "/queue/items/x").Value = "other" }},
 		{checkerBarrier, "deletions cannot follow", func(r *Record) { r.Calls[4].Request = r.Calls[2].Request }},
 		{checkerBarrier, "cannot follow", func(r *Record) { r.appendEvent("/round/open", "0", 0) }},
-		{checkerBarrier, "before its generation", func(r *Record) { r.Calls[4].Request = &pb.ArriveRequest{Generation: 1} }},
+		{checkerBarrier, "before its generation", func(r *Record) {
+			r.Calls[4].Request = &pb.ArriveRequest{Generation: 1}
+		}},
 		{checkerCounter, "no pending call", func(r *Record) { r.appendEvent("/sum", "10", 0) }},
 		{checkerCounter, "has the event", func(r *Record) { r.Calls[5].Response = &pb.AddResponse{Value: 6} }},
 		{checkerCounter, "has the event", func(r *Record) { r.deleteEvent(19, "/sum") }},

@@ -97,7 +97,8 @@ func (r *replay) removeItem(id string, deletion Event, puts map[string]Event, co
 		delete(puts, result.Key)
 		isWorkerDeletion := func(event Event) bool { return event.Key == removed.worker.Key && event.Token == 0 }
 		if !removed.isClaimed() || removed.worker.State != stateGranted ||
-			result.Value != strconv.FormatInt(removed.token, 10) || !slices.ContainsFunc(contenderEvents, isWorkerDeletion) {
+			result.Value != strconv.FormatInt(removed.token, 10) ||
+			!slices.ContainsFunc(contenderEvents, isWorkerDeletion) {
 			r.report(checkerJobs, "%+v did not end an intact claim of %+v", result, *removed)
 		}
 		r.completionRevisions[removed.token] = deletion.Revision
@@ -137,7 +138,8 @@ func (r *replay) applyClaim(worker *member) {
 	canRepeatAttempt := claimed.worker != nil && !r.isStarted[claimed.token]
 	isAttemptValid := job.Attempt == claimed.attempt+1 || (job.Attempt == claimed.attempt && canRepeatAttempt)
 	if claimed.isClaimed() || worker.Token <= claimed.token || !isAttemptValid || job.Attempt > MaxAttempts {
-		r.report(checkerClaims, "%+v with attempt %d cannot follow the claim of %+v", worker.Event, job.Attempt, *claimed)
+		r.report(checkerClaims, "%+v with attempt %d cannot follow the claim of %+v",
+			worker.Event, job.Attempt, *claimed)
 	}
 	if first := r.findFirstFreeItem(worker.name); first != nil && compareItems(first, claimed) < 0 {
 		r.report(checkerArrivalOrder, "%+v was claimed before %+v", claimed.Event, first.Event)

@@ -152,7 +152,8 @@ func (r *replay) checkAnyGrant(waiter *member) {
 	queue := r.contenders[name]
 	if !slices.Contains(r.listNameSet(waiter), name) || len(queue) != 1 || queue[0].Token != waiter.Revision ||
 		queue[0].Lease != waiter.Lease || r.hasTryLock[name] {
-		r.report(checkerAnyLock, "%+v got no free name of its set; that name has %d contenders", waiter.Event, len(queue))
+		r.report(checkerAnyLock, "%+v got no free name of its set; that name has %d contenders",
+			waiter.Event, len(queue))
 		return
 	}
 	holder := queue[0]
@@ -274,7 +275,8 @@ func (r *replay) checkHolds() {
 			holders[m.name] = append(slices.DeleteFunc(holders[m.name], hasEnded), m)
 			endTimes[m] = hold.End
 			if !r.canHoldTogether(holders[m.name]) {
-				r.report(checkerCapacity, "%+v is one of %d holders of %s at its start", hold, len(holders[m.name]), m.name)
+				r.report(checkerCapacity, "%+v is one of %d holders of %s at its start",
+					hold, len(holders[m.name]), m.name)
 			}
 		}
 	}

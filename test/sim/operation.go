@@ -111,8 +111,8 @@ func prepareWrite(machine *fsm.Machine, kind command.Kind, message []byte) (fsm.
 		return machine.PrepareRevoke(message)
 	case command.KindCompact:
 		return fsm.PrepareCompaction(message)
-	case command.KindAcquire, command.KindRelease, command.KindProclaim, command.KindTransfer, command.KindBreak, command.KindRaiseEpoch,
-		command.KindAcquireAll, command.KindAcquireAny,
+	case command.KindAcquire, command.KindRelease, command.KindProclaim, command.KindTransfer, command.KindBreak,
+		command.KindRaiseEpoch, command.KindAcquireAll, command.KindAcquireAny,
 		command.KindSubmit, command.KindClaim, command.KindComplete, command.KindArrive, command.KindAdd:
 		return machine.PrepareCoordination(kind, message)
 	default:

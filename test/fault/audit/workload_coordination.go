@@ -205,11 +205,15 @@ func (e lockEnvironment) runLibraryLocks(c *lockcheck.Client, library *client.Cl
 	}
 }
 
+func startHold(c *lockcheck.Client, lock *client.Lock) lockcheck.Hold {
+	return lockcheck.Hold{Name: lock.Name, Form: lockcheck.FormCoordination, Token: lock.Token, Start: c.ReadClock()}
+}
+
 // holdLibraryLock sometimes moves lock to a lease of its own, and sometimes uses all its time to stop.
 func (e lockEnvironment) holdLibraryLock(c *lockcheck.Client, lock *client.Lock) {
 	defer lock.Unlock()
 	e.incrementCount("contended locks of package client")
-	hold := lockcheck.Hold{Name: lock.Name, Form: lockcheck.FormCoordination, Token: lock.Token, Start: c.ReadClock()}
+	hold := startHold(c, lock)
 	if rand.IntN(4) == 0 {
 		lock.GetLease()
 	}

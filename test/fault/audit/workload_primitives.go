@@ -69,7 +69,8 @@ func (r *Recorder) startPrimitiveWorkers(ctx context.Context) error {
 	runs := lockcheck.ListPrimitiveRuns(true, string(r.getPrimitiveNames()))
 	for _, endpoints := range slices.AppendSeq([][]string{r.config.Replicas}, slices.Chunk(r.config.Proxies, 1)) {
 		for _, ttl := range []time.Duration{shortTTL, liveTTL} {
-			user := libraryUser{primitiveEnvironment: e, weight: int64(len(r.primitiveLibraries)) % (lockcheck.MaxWeight + 1)}
+			weight := int64(len(r.primitiveLibraries)) % (lockcheck.MaxWeight + 1)
+			user := libraryUser{primitiveEnvironment: e, weight: weight}
 			config := r.buildLibraryConfig(ttl)
 			config.Endpoints = endpoints
 			config.Owner = lockcheck.FormatOwner("package client", user.weight)
@@ -123,7 +124,9 @@ func (u libraryUser) acquireNames(
 	for _, name := range c.DrawNames() {
 		resource := client.Resource{Name: name}
 		if capacity := c.Names.GetCapacity(name); u.weight > 0 {
-			resource = client.Resource{Name: name, IsShared: capacity == 0, Capacity: capacity, Weight: min(u.weight, capacity)}
+			resource.IsShared = capacity == 0
+			resource.Capacity = capacity
+			resource.Weight = min(u.weight, capacity)
 		}
 		resources = append(resources, resource)
 	}
@@ -144,7 +147,7 @@ func (u libraryUser) runSuspendableHolds(c *lockcheck.Client) {
 			if periodCount > 1 {
 				u.incrementCount(ResumptionCounter)
 			}
-			hold := lockcheck.Hold{Name: lock.Name, Form: lockcheck.FormCoordination, Token: lock.Token, Start: c.ReadClock()}
+			hold := startHold(c, lock)
 			sleepFor(ctx, suspendableHoldDuration)
 			// This read keeps the work from ending during an outage.
 			_, err := lock.Commit(ctx)
@@ -216,7 +219,7 @@ func (u libraryUser) runJobs(c *lockcheck.Client) {
 }
 
 func (u libraryUser) runJob(ctx context.Context, c *lockcheck.Client, job *client.Job) error {
-	hold := lockcheck.Hold{Name: job.Name, Form: lockcheck.FormCoordination, Token: job.Token, Start: c.ReadClock()}
+	hold := startHold(c, job.Lock)
 	c.PauseClient()
 	c.RecordHold(hold, c.ReadClock()+job.GetRemainingTTL())
 	if rand.IntN(3) == 0 {
