@@ -338,7 +338,10 @@ func (r *Recorder) CheckCoverage() error {
 	}
 	if r.config.HasPrimitives {
 		required = slices.Concat(required, libraryPrimitiveCounters, lockcheck.PrimitiveCases)
-		r.updateHistory(func(history *History) { maps.Copy(counts, history.CountPrimitiveCases()) })
+		// The count takes seconds after a long run, so it must not hold the mutex. The workers only append.
+		var snapshot History
+		r.updateHistory(func(history *History) { snapshot = *history })
+		maps.Copy(counts, snapshot.CountPrimitiveCases())
 	}
 	if missing := slices.DeleteFunc(required, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
 		return fmt.Errorf("the history has no %q", missing)
