@@ -147,7 +147,9 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	if config.QuotaBytes+config.HistoryBytes > maxEmptyReservationBytes {
 		go s.reservation.CollapseGrowth(ctx)
 	}
-	if err := s.startPollers(ctx); err != nil {
+	s.threads = s.newThreads(context.WithoutCancel(ctx))
+	defer s.threads.Close()
+	if s.pollers, err = reactor.StartGroup(s.threads); err != nil {
 		return err
 	}
 	defer s.pollers.Close()
@@ -269,6 +271,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	var tasks errgroup.Group
 	tasks.Go(func() error {
 		defer beginShutdown()
+		defer s.locks.StopRetries()
 		return s.replica.Run(replicaCtx, s.transport, s.threads)
 	})
 	tasks.Go(func() error {
@@ -298,15 +301,13 @@ func (s *server) serveClients(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// startPollers leaves a quarter of the cores to the replica's loops, and at most one each.
+// newThreads leaves a quarter of the cores to the replica's loops, and at most one each.
 // Two cores are shared by all loops, because one poller would leave most of the second idle.
-func (s *server) startPollers(ctx context.Context) (err error) {
+func (s *server) newThreads(ctx context.Context) *eventloop.Threads {
 	pollerCount := max(s.coreCount*3/4, s.coreCount-replica.LoopCount, min(s.coreCount, 2))
-	s.threads = eventloop.NewThreads(ctx, eventloop.ThreadOptions{
+	return eventloop.NewThreads(ctx, eventloop.ThreadOptions{
 		CoreCount: s.coreCount, PollerCount: pollerCount, ServiceLoopCount: replica.LoopCount, IsPinned: s.config.PinThreads && pollerCount > 1,
 	})
-	s.pollers, err = reactor.StartGroup(s.threads)
-	return err
 }
 
 // publishMember keeps this replica's name and client address in the membership current.

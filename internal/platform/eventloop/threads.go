@@ -63,6 +63,8 @@ type Threads struct {
 	isParking                    atomic.Bool
 	// sharesProcessors means that a CPU quota has lowered processorCount, so no loop may wait while it holds a processor.
 	sharesProcessors atomic.Bool
+	stopMonitors     context.CancelFunc
+	monitors         sync.WaitGroup
 
 	mutex          sync.Mutex
 	processorCount int
@@ -86,7 +88,8 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 		pollerCount: options.PollerCount, hasServiceLoops: options.ServiceLoopCount > 0, owners: map[int]*Loop{},
 		coreCount: options.CoreCount, maxProcessorCount: processorCount, processorCount: processorCount,
 	}
-	go monitorQuota(ctx)
+	ctx, t.stopMonitors = context.WithCancel(ctx)
+	t.monitors.Go(func() { monitorQuota(ctx) })
 	var set unix.CPUSet
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if !options.IsPinned || err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() != options.CoreCount || options.PollerCount >= options.CoreCount {
@@ -107,16 +110,40 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	t.sharedCore, t.initialAffinity = noCore, set
 	t.spareCore.Store(noCore)
 	started := make(chan struct{})
-	go func() {
+	t.monitors.Go(func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		t.monitorThreadID = unix.Gettid()
 		_ = unix.SchedSetaffinity(0, &set)
 		close(started)
 		t.monitorThreads(ctx)
-	}()
+	})
 	<-started
 	return t
+}
+
+// Close returns when every thread may use all cores again, as a later NewThreads requires.
+// The loops must have ended before it, and before the ctx of NewThreads.
+func (t *Threads) Close() {
+	t.stopMonitors()
+	t.monitors.Wait()
+	if t.cores != nil {
+		t.releaseThreads()
+	}
+}
+
+// releaseThreads repeats its pass, because a thread that starts meanwhile inherits the affinity of its creator.
+func (t *Threads) releaseThreads() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isReleased := map[int]bool{}
+	for previousCount := -1; len(isReleased) > previousCount; {
+		previousCount = len(isReleased)
+		for threadID := range t.iterateThreadIDs {
+			isReleased[threadID] = true
+			t.configureThread(threadID, t.cores, otherTimeSlice, t.nice)
+		}
+	}
 }
 
 // findDiskInterruptIndex returns the index of the core that has completed the most disk requests, or 0 if that is unknown.

@@ -37,7 +37,7 @@ const (
 
 // blockedCalls ends the Lock, Campaign and Wait calls when their process stops.
 type blockedCalls struct {
-	// stoppedCtx ends when Shutdown returns.
+	// stoppedCtx ends when Shutdown returns, or with StopRetries.
 	stoppedCtx     context.Context
 	finishShutdown context.CancelFunc
 	// callGroup counts the elements of drainDeadlines.
@@ -116,6 +116,9 @@ func (b *blockedCalls) Shutdown() (isComplete bool) {
 	}
 	return false
 }
+
+// StopRetries is for a process that can no longer write. BeginDrain and Shutdown then do not wait for withdrawals.
+func (b *blockedCalls) StopRetries() { b.finishShutdown() }
 
 // admitCall returns false after Shutdown. Otherwise finishCall must follow.
 func (b *blockedCalls) admitCall(call blockedCall) bool {
