@@ -28,8 +28,6 @@ const (
 const (
 	// minPacedInterval is the leader's cycle under high load. Each cycle costs every replica a wake-up and a WAL sync.
 	minPacedInterval = 240 * time.Microsecond
-	// minOpenLoopInterval replaces it while a longer cycle costs no throughput (journal/replica-cpu.md).
-	minOpenLoopInterval = 500 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
 )
@@ -58,7 +56,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 			if stage == StageStorage || stage == StageApply {
 				loop = threads.BindService()
 			}
-			var load stepLoad
+			load := stepLoad{getPollerCPUTime: threads.GetPollerCPUTime}
 			for startTime := clock.ReadMonotonic(); r.Step(stage) == nil; startTime = clock.ReadMonotonic() {
 				now := clock.ReadMonotonic()
 				if stage == StageApply && load.recordStep(startTime, now) {
@@ -112,7 +110,8 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 		interval := pacer.GetInterval(minPacedInterval)
 		var readSpacing time.Duration
 		if isPaced && pacer.IsOpenLoop() {
-			interval = max(interval, minOpenLoopInterval)
+			// A longer cycle costs these clients no throughput (journal/replica-cpu.md).
+			interval = eventloop.MaxOpenLoopInterval
 			// The margin lets each of the leader's messages start a request, although they arrive unevenly.
 			readSpacing = interval * 3 / 4
 		}

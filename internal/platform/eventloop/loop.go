@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+	_ "unsafe" // It enables go:linkname.
 
 	"quorate/internal/platform/clock"
 
@@ -20,6 +21,7 @@ type Loop struct {
 	threads   *Threads
 	threadID  int
 	placement Placement
+	isPoller  bool
 	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
 	ownsThread    atomic.Bool
 	nextYieldTime time.Duration
@@ -54,10 +56,24 @@ func (l *Loop) YieldIfDue(now time.Duration) {
 		return
 	}
 	if l.cores != nil {
-		l.threads.recordUsage(now, clock.ReadThreadCPUTime()-l.lockCPUTime)
+		cpuTime := clock.ReadThreadCPUTime() - l.lockCPUTime
+		l.threads.recordUsage(now, cpuTime)
+		if l.isPoller {
+			l.threads.pollerCPUTime.Add(int64(cpuTime))
+		}
 		// A locked goroutine would be handed back by a second thread.
 		runtime.UnlockOSThread()
 		defer l.lockThread()
 	}
-	runtime.Gosched()
+	yieldLocally()
 }
+
+// yieldLocally is runtime.Gosched without its wake-up of an idle processor, whose thread may then steal the loop.
+// The runtime keeps this function for packages that link to it (go.dev/issue/67401).
+//
+//go:linkname yieldLocally runtime.goyield
+func yieldLocally()
+
+// YieldCore lets a thread that waits for the calling one's core run first. A loop that has preempted another would
+// otherwise keep the core until its work ends or the kernel's next tick (journal/replica-cpu.md).
+func YieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -12,10 +12,11 @@ import (
 const (
 	// rateWindow is the time over which a Pacer measures the event rate.
 	rateWindow = 20 * time.Millisecond
-	// The interval is the time in which eventsPerInterval events arrive, but at most maxInterval or maxOpenLoopInterval.
-	eventsPerInterval   = 3
-	maxInterval         = 400 * time.Microsecond
-	maxOpenLoopInterval = 600 * time.Microsecond
+	// The interval is the time in which eventsPerInterval events arrive, but at most maxInterval or MaxOpenLoopInterval.
+	eventsPerInterval = 3
+	maxInterval       = 400 * time.Microsecond
+	// MaxOpenLoopInterval is the longest interval.
+	MaxOpenLoopInterval = 600 * time.Microsecond
 	// From minOpenLoopEventsPerSecond on, a paced loop wakes less often than one that wakes for each event.
 	minOpenLoopEventsPerSecond = 2000
 )
@@ -77,7 +78,7 @@ func (p *Pacer) IsOpenLoop() bool { return p.isOpenLoop }
 func (p *Pacer) GetInterval(minInterval time.Duration) time.Duration {
 	limit := maxInterval
 	if p.isOpenLoop {
-		limit = maxOpenLoopInterval
+		limit = MaxOpenLoopInterval
 	}
 	return min(max(eventsPerInterval*time.Second/time.Duration(max(p.eventsPerSecond, 1)), minInterval), limit)
 }

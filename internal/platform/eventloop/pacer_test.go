@@ -16,7 +16,7 @@ func TestPacingFollowsRateAndLoadKind(t *testing.T) {
 		expectedInterval time.Duration
 	}{
 		{900, true, false, 0},
-		{4000, true, false, maxOpenLoopInterval},
+		{4000, true, false, MaxOpenLoopInterval},
 		{15_000, true, false, 200 * time.Microsecond},
 		{4000, true, true, 0},
 		{4000, false, false, 0},

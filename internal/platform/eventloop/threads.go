@@ -58,6 +58,7 @@ type Threads struct {
 	// spareCore has enough idle time to become sharedCore, or is noCore.
 	spareCore         atomic.Int64
 	unrecordedCPUTime atomic.Int64
+	pollerCPUTime     atomic.Int64
 	// openLoopTime and closedLoopTime are those of recent calls of RecordLoadKind.
 	openLoopTime, closedLoopTime atomic.Int64
 	isParking                    atomic.Bool
@@ -172,7 +173,17 @@ func (t *Threads) BindPoller(index int) *Loop {
 	if t == nil || t.cores == nil {
 		return &Loop{threads: t}
 	}
-	return t.bindLoop(t.cores[index : index+1])
+	loop := t.bindLoop(t.cores[index : index+1])
+	loop.isPoller = true
+	return loop
+}
+
+// GetPollerCPUTime returns the CPU time that the average poller has used on its own core. It is 0 without pinning.
+func (t *Threads) GetPollerCPUTime() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return time.Duration(t.pollerCPUTime.Load()) / time.Duration(t.pollerCount)
 }
 
 // BindService returns the Loop of the calling goroutine, on the service cores.

@@ -121,7 +121,8 @@ func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, e
 	return length, nil
 }
 
-// isOneRecord reports whether ciphertext is exactly one record of application data (RFC 8446, 5.1).
+// isOneRecord reports whether ciphertext is exactly one record of application data (RFC 8446, 5.1). Bytes from
+// the middle of a record pass with a probability of 2^-40, which would delay the following record until more input.
 func isOneRecord(ciphertext []byte) bool {
 	const header, headerBytes = "\x17\x03\x03", 5
 	return len(ciphertext) > headerBytes && string(ciphertext[:len(header)]) == header &&

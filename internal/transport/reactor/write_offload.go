@@ -13,9 +13,9 @@ const (
 	// With fewer sockets each write carries many responses, and offloading gains nothing.
 	minOffloadingSocketCount = 256
 	// A poller offloads after an iteration of at least minOffloadingDuration.
-	minOffloadingDuration = 400 * time.Microsecond
-	// While maxOffloadedWrites wait, a poller writes for itself. That divides the work, and bounds the wait to a few milliseconds.
-	maxOffloadedWrites = 128
+	minOffloadingDuration = 250 * time.Microsecond
+	// While maxOffloadedWrites wait, a poller writes for itself. That divides the work, and bounds the wait.
+	maxOffloadedWrites = 32
 )
 
 // SocketWriter writes a socket, which any goroutine may do.
@@ -63,6 +63,7 @@ func (g *Group) startWriterLoop(threads *eventloop.Threads) *writerLoop {
 			select {
 			case writer := <-g.writerLoop.writers:
 				writer.WriteSocket()
+				eventloop.YieldCore()
 			default:
 				loop.WaitForSignal(&g.writerLoop.signal)
 			}
