@@ -22,12 +22,12 @@ func TestStepLoadMustMatchBusyPollers(t *testing.T) {
 	var pollerCPUTime time.Duration
 	load := stepLoad{getPollerCPUTime: func() time.Duration { return pollerCPUTime }}
 	for index, window := range []struct {
-		percent, pollerPercent time.Duration
+		percent, pollerPercent int
 		isBusy                 bool
 	}{{40, 60, false}, {60, 60, true}, {25, 60, false}, {maxBusyPercent, 100, true}} {
 		endTime := time.Duration(index+1) * loadWindow
-		pollerCPUTime += loadWindow * window.pollerPercent / 100
-		load.recordStep(endTime-loadWindow*window.percent/100, endTime)
+		pollerCPUTime += loadWindow * time.Duration(window.pollerPercent) / 100
+		load.recordStep(endTime-loadWindow*time.Duration(window.percent)/100, endTime)
 		if load.isBusy != window.isBusy {
 			t.Errorf("isBusy after window %d is %t, expected %t", index, load.isBusy, window.isBusy)
 		}
