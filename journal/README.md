@@ -112,6 +112,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
 | | [lock-fault-record](lock-fault-record.md) | Checkers of the Coordination service, and their records under faults |
+| | [primitive-fault-record](primitive-fault-record.md) | The same for shares, groups, queues, barriers and counters |
 | | [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
 | | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
 | | [starved-load-generator](starved-load-generator.md) | Why three overload tests failed on starved cores |
