@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,9 @@ func newBarrierCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *participantCount < 1 {
 			return fmt.Errorf("--participants is %d, expected at least 1", *participantCount)
+		}
+		if *participant == "" && flags.Changed("participant") {
+			return errors.New("--participant is empty: omit it for a new participant")
 		}
 		name := arguments[0]
 		return options.runWithLibraryClient(command, func(store *client.Client) error {

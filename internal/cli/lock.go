@@ -64,7 +64,7 @@ func newLockCommand() *cobra.Command {
 				// A signal is the usual reason for a transfer.
 				ctx, cancel := options.newRequestContext(context.WithoutCancel(command.Context()))
 				defer cancel()
-				if err := transferLock(ctx, holder, names[0]); err != nil {
+				if err := resources.transferLock(ctx, holder, names); err != nil {
 					fmt.Fprintln(command.ErrOrStderr(), "quorate: the lock was not transferred:", options.explainError(err))
 				}
 			}
@@ -97,7 +97,10 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
 	exitCode, err := job.WaitForCommand(ctx)
-	if err != nil {
+	if errors.Is(err, supervisor.ErrNotStarted) {
+		// The guard has printed the cause.
+		return fmt.Errorf("%w: %w", err, exitCommandNotFound)
+	} else if err != nil {
 		return reportFailure(command, exitLockLost, "lock lost, but %v", err)
 	}
 	if cause := job.GetLossCause(); cause != nil {

@@ -25,6 +25,8 @@ type waitOptions struct {
 	waitTimeout time.Duration
 	// ttl is also the interval of outage reports.
 	ttl time.Duration
+	// hasClusterAnswered means that the endpoints are right, so that a later wait outlasts an outage.
+	hasClusterAnswered bool
 }
 
 func addWaitFlags(command *cobra.Command) *waitOptions {
@@ -100,14 +102,12 @@ func (o *holderOptions) runAsHolder(
 func (o *waitOptions) waitForName(
 	command *cobra.Command, locks *client.Client, name, timeoutText string, wait func(context.Context) error,
 ) error {
-	// A wait retries for ever, so a read reports a wrong endpoint first.
-	requestCtx, cancel := o.newRequestContext(command.Context())
-	defer cancel()
-	if _, err := locks.Get(requestCtx, name+"/"); err != nil {
-		return o.explainError(err)
+	if err := o.checkEndpoints(command.Context(), locks, name); err != nil {
+		return err
 	}
 	waitCtx := command.Context()
 	if o.waitTimeout > 0 {
+		var cancel context.CancelFunc
 		waitCtx, cancel = context.WithTimeout(waitCtx, o.waitTimeout)
 		defer cancel()
 	}
@@ -124,6 +124,20 @@ func (o *waitOptions) waitForName(
 	default:
 		return err
 	}
+}
+
+// checkEndpoints reports a wrong endpoint before the first wait, which would retry for ever.
+func (o *waitOptions) checkEndpoints(ctx context.Context, locks *client.Client, name string) error {
+	if o.hasClusterAnswered {
+		return nil
+	}
+	ctx, cancel := o.newRequestContext(ctx)
+	defer cancel()
+	if _, err := locks.Get(ctx, name+"/"); err != nil {
+		return o.explainError(err)
+	}
+	o.hasClusterAnswered = true
+	return nil
 }
 
 // startOutageReports prints each reason why the cluster does not answer once per outage, because an acquisition

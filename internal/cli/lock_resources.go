@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
+	"quorate/internal/service/lock/layout"
 )
 
 // successorSuffix follows a lock's name in the key by which `lock --adopt` tells `lock --transfer` its lease.
@@ -54,7 +56,7 @@ func (o *resourceOptions) checkFlags(command *cobra.Command) error {
 // acquireNames waits for names as the flags say.
 func (o *resourceOptions) acquireNames(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
 	if o.adopts {
-		return adoptLock(ctx, store, names[0])
+		return adoptLock(ctx, store, names)
 	}
 	if o.takesAny {
 		return store.LockAny(ctx, names...)
@@ -67,13 +69,16 @@ func (o *resourceOptions) acquireNames(ctx context.Context, store *client.Client
 	return store.Acquire(ctx, resources...)
 }
 
-// adoptLock announces a lease as the successor of name, and waits for a transfer to it.
-func adoptLock(ctx context.Context, store *client.Client, name string) (*client.Lock, error) {
+// adoptLock announces a lease as the successor of the first of names, and waits for a transfer of all of them.
+func adoptLock(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
+	if slices.Contains(names, "") {
+		return nil, errors.New("the name is empty")
+	}
 	session, err := store.NewSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	key := name + successorSuffix
+	key := names[0] + successorSuffix
 	response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
 		Then(clientv3.OpPut(key, "", clientv3.WithLease(session.GetLease()))).Commit()
 	if err != nil {
@@ -82,11 +87,30 @@ func adoptLock(ctx context.Context, store *client.Client, name string) (*client.
 	if !response.Succeeded {
 		return nil, fmt.Errorf("the key %q exists, so another successor already waits", key)
 	}
-	return session.AdoptLock(ctx)
+	holder, err := session.AdoptLock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var heldNames []string
+	for _, key := range holder.Keys {
+		heldNames = append(heldNames, string(layout.ParseName([]byte(key))))
+	}
+	for _, name := range names {
+		if !slices.Contains(heldNames, name) {
+			err := fmt.Errorf("the holder has transferred %q, which lacks %q", heldNames, name)
+			return nil, errors.Join(err, holder.Unlock())
+		}
+	}
+	return holder, nil
 }
 
-// transferLock passes holder to the successor of name, if there is one. The work of holder must have ended.
-func transferLock(ctx context.Context, holder *client.Lock, name string) error {
+// transferLock passes holder to the successor of the first of names that it holds, if there is one.
+// The work of holder must have ended.
+func (o *resourceOptions) transferLock(ctx context.Context, holder *client.Lock, names []string) error {
+	name := names[0]
+	if o.takesAny {
+		name = holder.Name
+	}
 	// The deletion gives the successor to one of several holders, and lets the next successor announce itself.
 	response, err := holder.Commit(ctx, clientv3.OpDelete(name+successorSuffix, clientv3.WithPrevKV()))
 	if err != nil {

@@ -83,6 +83,8 @@ func newQueueSubmitCommand() *cobra.Command {
 // readValues reads all input first, so that an invalid one submits nothing.
 func (o *submitOptions) readValues(command *cobra.Command, arguments []string) (values []string, err error) {
 	switch {
+	case o.item.ID == "" && command.Flags().Changed("id"):
+		return nil, errors.New("--id is empty: omit it for a random ID")
 	case o.readsLines != (len(arguments) == 0):
 		return nil, errors.New("expected either a VALUE or --lines")
 	case o.item.ID != "" && len(arguments) > 1:

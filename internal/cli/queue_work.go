@@ -87,7 +87,9 @@ func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name
 		// After an error, the claim ends with its lease.
 		_ = job.Release()
 		exitCode, hasExitCode := errors.AsType[exitCodeError](err)
-		if !hasExitCode || finishedCount == o.jobCount || command.Context().Err() != nil {
+		// A command that cannot start would use up the attempts of every item.
+		canContinue := hasExitCode && !errors.Is(err, supervisor.ErrNotStarted)
+		if !canContinue || finishedCount == o.jobCount || command.Context().Err() != nil {
 			return err
 		}
 		if exitCode != 0 {

@@ -63,6 +63,8 @@ type guardReport struct {
 	IsOverdue bool
 	// IsFinished means that the command and all its descendants have ended.
 	IsFinished bool
+	// HasStartFailed means that the guard could not execute the command.
+	HasStartFailed bool
 }
 
 // ErrNotStarted means that the guard could not execute the command.
@@ -85,7 +87,7 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	}
 	if isNamespaceInit() {
 		if err := prepareNamespace(); err != nil {
-			return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
+			return 0, reportStartFailure(reportPipe, err)
 		}
 	}
 	// Either process may have been paused since `lock` confirmed the lock.
@@ -102,7 +104,7 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: schedule.IsForeground, Ctty: syscall.Stdin}
 	if err := child.Start(); err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
+		return 0, reportStartFailure(reportPipe, err)
 	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	g.retainer.lockDescription = description
@@ -110,6 +112,12 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
 	return g.enforceSchedules(schedule, schedules), nil
+}
+
+// reportStartFailure lets `lock` tell err from a command that exits with the same code as the guard.
+func reportStartFailure(reportPipe *os.File, err error) error {
+	writeMessage(reportPipe, guardReport{HasStartFailed: true})
+	return fmt.Errorf("%w: %w", ErrNotStarted, err)
 }
 
 type guard struct {

@@ -50,6 +50,8 @@ type Supervisor struct {
 	lossTime              time.Duration
 	isInterrupted         bool
 	wasLostWhileSuspended bool
+	// startErr is nil or ErrNotStarted.
+	startErr error
 
 	// tenure ends when the command must end because of the lock. It outlasts the suspensions of a suspendable command.
 	tenure context.Context
@@ -134,6 +136,7 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 }
 
 // WaitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
+// It returns ErrNotStarted if the guard could not execute the command.
 func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
 	defer s.schedulePipe.Close()
 	defer s.reportPipe.Close()
@@ -194,7 +197,7 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 			return 0, fmt.Errorf("%w: %w", errUnkillable, s.GetLossCause())
 		}
 	}
-	return exitCode, nil
+	return exitCode, s.startErr
 }
 
 func (s *Supervisor) updateSchedule() {
@@ -209,6 +212,8 @@ func (s *Supervisor) updateSchedule() {
 
 func (s *Supervisor) handleReport(report guardReport) {
 	switch {
+	case report.HasStartFailed:
+		s.startErr = ErrNotStarted
 	case report.IsOverdue:
 		s.markLost()
 	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted && !s.schedule.isSuspended():

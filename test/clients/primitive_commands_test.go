@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -67,6 +68,56 @@ func TestLockCommandTransfersAheadOfWaiters(t *testing.T) {
 	expectExit(t, waiter, 0, "waiter")
 }
 
+func TestSuccessorRunsOnlyWithItsNames(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	startSuccessor := func(names ...string) *cluster.Process {
+		arguments := slices.Concat([]string{"lock", "--adopt"}, names, []string{"--", "printenv", "QUORATE_LOCK_NAME"})
+		successor := startCommand(t, c, arguments...)
+		cluster.WaitForKeyCount(t, c.NewClient(), names[0]+"/successor", 1)
+		return successor
+	}
+	holder := startHolder(t, c, "a", "--transfer")
+	successorOfA := startSuccessor("a")
+	successorOfB := startSuccessor("b")
+	expectExit(t, startCommand(t, c, "lock", "a", "b", "--any", "--transfer", "--", "true"), 0, "")
+	expectExit(t, successorOfB, 0, "b")
+	holder.SendSignal(syscall.SIGTERM)
+	expectExit(t, successorOfA, 0, "a")
+
+	successor := startSuccessor("c", "d")
+	expectExit(t, startCommand(t, c, "lock", "c", "--transfer", "--", "true"), 0, "")
+	expectExit(t, successor, 1, `.*has transferred \["c"\], which lacks "d"`)
+	cluster.WaitForKeyCount(t, c.NewClient(), "c/", 0)
+	successor = startSuccessor("c", "d")
+	expectExit(t, startCommand(t, c, "lock", "c", "d", "--transfer", "--", "true"), 0, "")
+	expectExit(t, successor, 0, "c")
+}
+
+func TestQueueWorkerOutlastsOutageBetweenJobs(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--ttl", "2s", "--timeout", "2s", "--",
+		"sh", "-c", `echo "started $QUORATE_JOB_ATTEMPT"; exec sleep 600`)
+	worker.WaitForLog("started 1")
+	c.Replicas[0].SendSignal(syscall.SIGSTOP)
+	worker.WaitForLog("still waiting")
+	c.Replicas[0].SendSignal(syscall.SIGCONT)
+	worker.WaitForLog("started 2")
+}
+
+func TestQueueWorkerExitsIfItsCommandCannotStart(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	path := filepath.Join(t.TempDir(), "script")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("#!/absent/interpreter\n"), 0o700))
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	expectExit(t, startCommand(t, c, "queue", "work", "q", "--", path), 127, "quorate: command not started[^\n]*")
+	expectExit(t, startCommand(t, c, "queue", "work", "q", "--jobs", "2", "--", "sh", "-c", "exit 127"), 127,
+		`quorate: attempt 2 of item "a" ended with the exit code 127`)
+}
+
 func TestQueueCommandsRunEachJobInOrderOfPriority(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
@@ -86,6 +137,7 @@ func TestQueueCommandsRunEachJobInOrderOfPriority(t *testing.T) {
 	expectExit(t, startCommand(t, c, "get", "q/dead/bad"), 0, "fail")
 	expectQueue(75, `.*"q" had no item within 200ms.*`, "work", "q", "--wait-timeout", "200ms", "--", "true")
 	expectQueue(1, ".*either a VALUE or --lines", "submit", "q")
+	expectQueue(1, ".*--id is empty.*", "submit", "q", "value", "--id", "")
 
 	expectQueue(0, "long", "submit", "q", "value", "--id", "long")
 	worker := startCommand(t, c, "queue", "work", "q", "--", "sh", "-c", "echo started; exec sleep 600")
@@ -116,6 +168,7 @@ func TestBarrierAndCounterCommands(t *testing.T) {
 	arrive := func(participant string, flags ...string) *cluster.Process {
 		return startCommand(t, c, append([]string{"barrier", "b", "--participants", "3", "--participant", participant}, flags...)...)
 	}
+	expectExit(t, arrive(""), 1, ".*--participant is empty.*")
 	first := arrive("a")
 	cluster.WaitForKeyCount(t, c.NewClient(), "b/arrived/0/a", 1)
 	for range 2 {
