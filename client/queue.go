@@ -186,15 +186,30 @@ func (q *Queue) runJobs(ctx context.Context, runJob func(*Job) error) error {
 		if err != nil {
 			return err
 		}
-		job.workerCtx = ctx
-		err = runJob(job)
-		// A job that has ended, or whose outcome is unknown, is the cluster's to return to the queue.
-		isRejected := err != nil && job.Context().Err() == nil && ctx.Err() == nil && !errors.Is(err, ErrOutcomeUnknown)
-		// After an error, the release continues in the background.
-		_ = job.Release()
-		if isRejected {
+		if err := runAndReleaseJob(ctx, job, runJob); err != nil {
 			return fmt.Errorf("complete item %q of queue %q: %w", job.ID, q.name, err)
 		}
 		queued = job.nextClaim
 	}
+}
+
+// runAndReleaseJob returns an error only for a completion that the cluster has rejected. After a panic or
+// runtime.Goexit in runJob, it also releases the next claim, which the client would otherwise renew for ever.
+func runAndReleaseJob(ctx context.Context, job *Job, runJob func(*Job) error) error {
+	hasReturned := false
+	defer func() {
+		// After an error, a release continues in the background.
+		_ = job.Release()
+		if !hasReturned && job.nextClaim != nil {
+			_ = job.nextClaim.Unlock()
+		}
+	}()
+	job.workerCtx = ctx
+	err := runJob(job)
+	hasReturned = true
+	// A job that has ended, or whose outcome is unknown, is the cluster's to return to the queue.
+	if job.Context().Err() != nil || ctx.Err() != nil || errors.Is(err, ErrOutcomeUnknown) {
+		return nil
+	}
+	return err
 }

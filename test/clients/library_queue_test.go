@@ -34,7 +34,26 @@ func TestLibraryQueue(t *testing.T) {
 		"CanceledClaimIsNoAttempt": testCanceledClaimIsNoAttempt,
 		"TransfersJob":             testQueueTransfersJob,
 		"DeliversToWaitingWorker":  testQueueDeliversToWaitingWorker,
+		"PanicLeavesNoClaim":       testHandlerPanicLeavesNoClaim,
 	})
+}
+
+func testHandlerPanicLeavesNoClaim(t *testing.T, f libraryFixture) {
+	f.submitItems(client.Item{ID: "a"}, client.Item{ID: "b"})
+	for _, completesJob := range []bool{false, true} {
+		func() {
+			defer func() { _ = recover() }()
+			err := f.store.Queue(f.name).Work(f.ctx, func(ctx context.Context, job *client.Job) error {
+				if completesJob {
+					testutil.RequireNoError(t, job.Complete(ctx))
+				}
+				panic("the handler has failed")
+			})
+			t.Errorf("Work returned %v, expected a panic", err)
+		}()
+	}
+	testutil.RequireNoError(t, f.claimJob("b", 1).Complete(f.ctx))
+	cluster.WaitForKeyCount(t, f.stock, f.name+"/", 0)
 }
 
 func (f libraryFixture) submitItems(items ...client.Item) []client.Submission {
