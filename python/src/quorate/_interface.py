@@ -12,6 +12,7 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
 
+from ._arguments import convert_timeout
 from ._context import Context
 from ._runtime import Runtime
 from .errors import DeadlineExceededError
@@ -75,7 +76,7 @@ def prepare_wait(
 
 
 def check_timeout(timeout: float | None) -> None:
-    if timeout is not None and not timeout > 0:
+    if convert_timeout(timeout) <= 0:
         raise ValueError(
             f"timeout is {timeout!r}, expected None or a positive number of seconds; try_lock does not wait"
         )

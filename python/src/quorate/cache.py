@@ -5,10 +5,10 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
-import math
 import threading
 
 from . import _etcd_pb2 as pb
+from ._arguments import convert_timeout
 from ._connection import MAX_RETRY_DELAY, Connection
 from ._context import Context, Flag, read_clock
 from ._interface import BlockingResource, Call, Resource, run_as_call
@@ -86,10 +86,11 @@ class BaseCache(Resource):
 
         Raise ClosedError after close.
         """
+        seconds = convert_timeout(timeout)
 
         async def wait_for_update(context: Context) -> Snapshot:
             if self._change_count == previous.change_count:
-                await context.wait_for_flag(self._next_change, timeout=math.inf if timeout is None else timeout)
+                await context.wait_for_flag(self._next_change, timeout=seconds)
             context.raise_if_ended()
             return self.get_snapshot()
 

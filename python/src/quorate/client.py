@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
+from ._arguments import convert_integer, convert_seconds
 from ._binding import describe_own_process
 from ._cluster import Cluster
 from ._connection import Connection
@@ -118,7 +119,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
             releases_at_exit: The host proxy releases all locks when this process exits, so no work may outlive it.
         """
         for name, seconds in (("ttl", ttl), ("request_timeout", request_timeout)):
-            if not 0 < seconds < math.inf:
+            if not 0 < convert_seconds(name, seconds) < math.inf:
                 raise ValueError(f"{name} is {seconds!r}, expected a positive number of seconds")
         if password and not username:
             raise ValueError("password is set without a username")
@@ -200,7 +201,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         With include_existing, the first change has the keys that exist at the start.
         """
         key_range = encode_prefix(key) if is_prefix else (encode_key(key), b"")
-        if after_revision is not None and (after_revision < 0 or include_existing):
+        if after_revision is not None and (convert_integer("after_revision", after_revision) < 0 or include_existing):
             raise ValueError(f"after_revision is {after_revision}, expected at least 0, and no include_existing")
 
         async def start_watch(context: Context) -> _Watch:
@@ -246,12 +247,14 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
     @run_as_call
     def acquire_semaphore(self, name: str, capacity: int, weight: int = 1, timeout: float | None = None) -> Call[_Lock]:
         """Wait in order of arrival until weight fits into capacity, which all users of name must state alike."""
-        return self._prepare_acquisition(_build_acquire(name, self._owner, Share(name, capacity, weight)), timeout)
+        share = Share(name, convert_integer("capacity", capacity), weight)
+        return self._prepare_acquisition(_build_acquire(name, self._owner, share), timeout)
 
     @run_as_call
     def try_semaphore(self, name: str, capacity: int, weight: int = 1) -> Call[_Lock]:
         """Take weight if it fits and nobody waits, or raise LockHeldError."""
-        request = _build_acquire(name, self._owner, Share(name, capacity, weight), only_if_free=True)
+        share = Share(name, convert_integer("capacity", capacity), weight)
+        request = _build_acquire(name, self._owner, share, only_if_free=True)
         return self._prepare_acquisition(request, self._request_timeout)
 
     @run_as_call
@@ -291,6 +294,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
     def adopt_lock(self, name: str, session: _Session, timeout: float | None = None) -> Call[_Lock]:
         """Wait until the holder of name calls transfer_to_lease with the lease of session. It ends with session."""
         encoded_name = encode_key(name)
+        if not isinstance(session, BaseSession):
+            raise TypeError(f"session has the type {type(session).__name__}, expected a result of open_session")
         lease = session._ownership
 
         async def adopt_contender(context: Context) -> _Lock:
@@ -316,7 +321,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         check_timeout(timeout)
         request = coordination.ArriveRequest(
             name=encode_key(name),
-            generation=generation,
+            generation=convert_integer("generation", generation),
             participant=encode_key(participant),
             participant_count=participant_count,
         )
@@ -339,7 +344,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
     @run_as_call
     def add_to_counter(self, key: str, delta: int = 1) -> Call[int]:
         """Add delta to the decimal value of key, or to 0, and return the sum. The errors are those of put_key."""
-        request = coordination.AddRequest(key=encode_key(key), delta=delta)
+        request = coordination.AddRequest(key=encode_key(key), delta=convert_integer("delta", delta))
 
         async def send_addition(context: Context) -> int:
             method = COORDINATION_SERVICE + "Add"

@@ -24,6 +24,8 @@ class Share:
 
 def encode_share(share: Share) -> coordination.Share:
     if share.capacity is None:
+        if share.weight != 1:
+            raise ValueError(f"weight is {share.weight!r} and capacity is None, expected a capacity or no weight")
         return coordination.Share()
     if not 1 <= share.weight <= share.capacity:
         raise ValueError(f"weight is {share.weight} and capacity is {share.capacity}, expected 1 <= weight <= capacity")

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import functools
-import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from ._arguments import convert_timeout
 from ._context import Context, read_clock
 from ._interface import BlockingResource, Call, Resource, run_as_call
 from ._ownership import Ownership
@@ -57,20 +57,21 @@ class BaseSession(Resource):
 
         Each method that reports the end also reports a suspension, with SuspendedError, so the work stops either way.
         """
-        if timeout is not None and not timeout >= 0:
+        seconds = convert_timeout(timeout)
+        if seconds < 0:
             raise ValueError(f"timeout is {timeout!r}, expected None or a number of seconds")
 
         async def set_limit(_: Context) -> None:
             if not self._ownership.check_deadline():
                 self._ownership.context.raise_if_ended()
-            self._ownership.max_suspension = math.inf if timeout is None else timeout
+            self._ownership.max_suspension = seconds
 
         return Call(self._ownership.context, set_limit)
 
     @run_as_call
     def wait_until_resumed(self, timeout: float | None = None) -> Call[bool]:
         """Return True once the session is valid, or False after timeout seconds. Raise the cause if it ends."""
-        seconds = math.inf if timeout is None else timeout
+        seconds = convert_timeout(timeout)
         return Call(self._ownership.context, lambda context: self._ownership.wait_for_validity(context, True, seconds))
 
     def add_end_callback(self, callback: Callable[[QuorateError], object]) -> None:
@@ -102,7 +103,7 @@ class BaseSession(Resource):
 
     def _prepare_end_wait(self, timeout: float | None) -> Call[bool]:
         """The call raises a SessionEndedError, or returns whether the session is suspended."""
-        seconds = math.inf if timeout is None else timeout
+        seconds = convert_timeout(timeout)
         return Call(self._ownership.context, lambda context: self._ownership.wait_for_validity(context, False, seconds))
 
     def _is_closed(self) -> bool:

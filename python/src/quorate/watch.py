@@ -5,10 +5,10 @@ from __future__ import annotations
 import collections
 import dataclasses
 import itertools
-import math
 import weakref
 
 from . import _etcd_pb2 as pb
+from ._arguments import convert_timeout
 from ._connection import Connection
 from ._context import Context, Flag
 from ._interface import BlockingResource, Call, Resource, run_as_call
@@ -125,7 +125,7 @@ class BaseWatch(Resource):
     @run_as_call
     def wait_for_change(self, timeout: float | None = None) -> Call[bool]:
         """Return True once the iterator has a change, or False after timeout seconds. It consumes nothing."""
-        seconds = math.inf if timeout is None else timeout
+        seconds = convert_timeout(timeout)
         return Call(self._buffer.context, lambda context: self._buffer.wait_for_change(context, seconds))
 
     def _take_change(self) -> Change | None:

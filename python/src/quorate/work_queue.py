@@ -50,6 +50,12 @@ def _encode_write(operation: Put | Delete) -> coordination.Operation:
     return coordination.Operation.FromString(encode_operation(operation).SerializeToString())
 
 
+def _get_fences(holder: BaseHolder) -> list[coordination.Fence]:
+    if not isinstance(holder, BaseHolder):
+        raise TypeError(f"an element of fences has the type {type(holder).__name__}, expected Lock or Job")
+    return holder._contender.fences
+
+
 class BaseJob(BaseHolder):
     """A claimed item. Unless it was completed, close or its loss returns it to the queue, which counts the attempt."""
 
@@ -72,7 +78,7 @@ class BaseJob(BaseHolder):
         the item is completed or returns to the queue.
         """
         encoded = list(map(_encode_write, operations))
-        encoded_fences = [fence for holder in fences for fence in holder._contender.fences]
+        encoded_fences = [fence for holder in fences for fence in _get_fences(holder)]
         return self._prepare_request(lambda context: self._worker.complete_item(context, encoded, encoded_fences))
 
 
@@ -188,7 +194,9 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             name=self._encoded_name,
             items=[
                 coordination.Item(
-                    id=encode_key(item.id or uuid.uuid4().hex), value=encode_value(item.value), priority=item.priority
+                    id=encode_key(uuid.uuid4().hex if item.id in ("", None) else item.id),
+                    value=encode_value(item.value),
+                    priority=item.priority,
                 )
                 for item in listed
             ],
