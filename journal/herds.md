@@ -22,8 +22,42 @@ delay only callers of the same range. A window for all reads was rejected, becau
 
 **The first proxy merges identical lists** (`proxy/merged_lists.go`). While one is unanswered, the others wait, and the newest then goes upstream for all.
 They are unsent, have equal credentials and metadata, and have finished waiting for writes. After any failure each is sent by itself.
+The response goes to a sixteenth of them at a time.
+
+## Measurements
+
+All runs had four cores of a busy machine: one for a single replica, and three for the generator and all proxies. TLS and auth were on, and a list has 1.4 MB.
+Three alternating runs each. The generator needs most of its cores to decode and check the lists, so these figures show a collapse or its absence, not a capacity.
+
+    quorate-bench run-local --replicas 1 --server-cores 0 --client-cores 1-3 --topology direct -- herd --hosts 150 --duration 15s
+
+| 3,000 direct clients | Got their list | The last after, s | Replica's cores | Replica's RSS, MiB (first run) |
+|---|---|---|---|---|
+| `2c5e5728` | 273, 326, 545 | | 0.99 | 1,382 |
+| Order of slices and shared evaluation, without the window | 271, 199, 369 | | 0.99 | 1,278 |
+| **With the window** | 3,000, 3,000, 3,000 | 13.4, 11.6, 10.8 | 0.45 | 443 |
+
+The cores are also those of the first run. The guess that sharing the evaluation would be most of the gain was wrong: alone it gained nothing.
+Without the window, the transfers filled the output budget, and the other calls fell back to evaluations of their own. The order of slices was not measured by itself.
+
+With `--topology deployed` and 40 workers per host:
+
+| 800 workers, 7 s | The last list after, s | Replica's cores | Rack proxy's cores |
+|---|---|---|---|
+| Without merging | 5.6, 4.2, 3.6 | 0.34, 0.27, 0.27 | 0.28, 0.26, 0.25 |
+| Merged, all transfers at once | 4.3, 5.3, 2.5 | 0.12, 0.11, 0.10 | 0.05, 0.06, 0.06 |
+
+| 3,000 workers, 15 s | Got their list | Leases lost |
+|---|---|---|
+| `2c5e5728` | 1,856, 2,873, 2,631 | 0, 0, 0 |
+| Without merging | 2,630, 2,455, 2,457 | 0, 0, 0 |
+| Merged, all transfers at once | 2,614, 2,060, 3,000 | 0, 1, 3 |
+| **Merged, a sixteenth at a time** (a later series) | 3,000, 2,401, 2,433 | 0, 0, 0 |
+
+Merging saves the upper tiers' work. It does not help where 75 hosts share three saturated cores, which no proxy can see. The lost leases there led to the rounds.
 
 ## What remains
 
+- The targets of 6,000 direct clients in 12 s and 60,000 through proxies in 15 s have not been run on a whole machine. The second moves 84 GB into the workers.
 - A group's evaluation waits for a core in the turn of its first caller. A client with many queued reads can so delay others' identical ones.
 - Only `Range` is shared, up to 32 MiB. Read-only transactions and `RangeStream` gain only the order of time slices.

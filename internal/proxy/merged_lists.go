@@ -3,6 +3,7 @@ package proxy
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,8 +11,14 @@ import (
 	"quorate/internal/wire"
 )
 
-// maxMergedListBytes bounds a response that the proxy holds as a whole for several clients.
-const maxMergedListBytes = 32 << 20
+const (
+	// maxMergedListBytes bounds a response that the proxy holds as a whole for several clients.
+	maxMergedListBytes = 32 << 20
+	// Such a response reaches its clients in about transferRoundCount rounds. A slow client holds up the next round
+	// for maxTransferSlotTime at most.
+	transferRoundCount  = 16
+	maxTransferSlotTime = time.Second
+)
 
 // listMerger sends one large list upstream for many workers. While a list is unanswered, identical ones wait. The
 // newest of those is then sent, and the others receive its response. All of them were unsent at that time, have the
@@ -122,15 +129,27 @@ func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCom
 		s.failCall(&flushQueue, err)
 		return true
 	}
+	transferMessage(s.takeAllCalls(), message, response.Timeout)
+	return true
+}
+
+// transferMessage completes calls a few at a time, the oldest first. If all shared the link or the clients' cores at
+// once, they would miss their deadlines together.
+func transferMessage(calls []*separateCall, message []byte, timeout time.Duration) {
 	var transfers sync.WaitGroup
-	for _, call := range s.takeAllCalls() {
+	defer transfers.Wait()
+	slots := make(chan struct{}, max(len(calls)/transferRoundCount, 2))
+	for _, call := range calls {
+		slots <- struct{}{}
 		transfers.Go(func() {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			timer := time.AfterFunc(maxTransferSlotTime, releaseSlot)
+			call.client.(rpc.Call).ReplyInParts(rpc.NewSlicedResponse(message, timeout))
+			timer.Stop()
+			releaseSlot()
 			var flushQueue rpc.FlushQueue
-			call.client.(rpc.Call).ReplyInParts(rpc.NewSlicedResponse(message, response.Timeout))
 			call.releaseCall(&flushQueue)
 			flushQueue.Flush()
 		})
 	}
-	transfers.Wait()
-	return true
 }
