@@ -29,7 +29,7 @@ Rejected by reasoning:
 ## Reads
 
 While an eighth of the output budget is in use, a response above 64 KiB is no longer copied into its connection as a whole. It runs as a large read, which sends it as the client reads it.
-A large read that lacks memory waits for it, and fails only if no other read finishes for a second.
+A large read that lacks memory waits for it, and fails only if no other read sends anything for a second. A first version required one to finish, and failed on a slow machine.
 
 That alone still refused 82 of 300 reads (42 through a proxy). The running reads had taken the client's whole share, so a new request of 1 KiB found no room to wait.
 Waiting reads now have a budget of their own, a quarter as large, and all 300 succeed.

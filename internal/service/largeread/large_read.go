@@ -32,7 +32,7 @@ const (
 	ResponsePartBytes = 192 << 10
 	// MaxCopiedResponseBytes is the most that a response adds to its connection's backlog at once while memory is scarce.
 	MaxCopiedResponseBytes = rpc.ResponseSliceBytes
-	// memoryStallTimeout ends the wait of a read for memory if no other read has finished meanwhile.
+	// memoryStallTimeout ends the wait of a read for memory if no other read has sent anything meanwhile.
 	memoryStallTimeout = time.Second
 	// pausedReadBytes estimates the stack and state of a read between its time slices.
 	pausedReadBytes = 16 << 10
@@ -54,8 +54,8 @@ type Scheduler struct {
 	queries        sync.Pool
 	readCores      coreQueue
 	timeSliceCount atomic.Uint64
-	// finishedCount counts the reads that have sent their responses.
-	finishedCount atomic.Uint64
+	// progressCount counts the responses, and the slices of responses, that reads have sent.
+	progressCount atomic.Uint64
 
 	// groupMutex guards groups and their fields.
 	groupMutex sync.Mutex
@@ -200,7 +200,7 @@ func (r *Read) startOnCore(run func()) {
 func (r *Read) finishRead(finish func(flushQueue *rpc.FlushQueue, err error), err error) {
 	var flushQueue rpc.FlushQueue
 	if err == nil {
-		r.scheduler.finishedCount.Add(1)
+		r.scheduler.progressCount.Add(1)
 	}
 	finish(&flushQueue, r.describeError(err))
 	r.ReleaseMemory()
@@ -235,11 +235,11 @@ func (r *Read) waitForMemory(totalBytes int) bool {
 	}
 	defer func() { _ = r.waitingMemory.SetBytes(previousBytes) }()
 	for {
-		finishedCount := r.scheduler.finishedCount.Load()
+		progressCount := r.scheduler.progressCount.Load()
 		ctx, cancel := context.WithTimeout(context.Background(), memoryStallTimeout)
 		err := r.memory.WaitForBytes(ctx, totalBytes)
 		cancel()
-		if err == nil || finishedCount == r.scheduler.finishedCount.Load() || r.isAbandoned() {
+		if err == nil || progressCount == r.scheduler.progressCount.Load() || r.isAbandoned() {
 			return err == nil
 		}
 	}
@@ -269,6 +269,16 @@ func computeTransferTimeout(totalBytes int) time.Duration {
 	return baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second
 }
 
+// replyInParts is call.ReplyInParts, and shows its progress to the reads that wait for memory.
+func (r *Read) replyInParts(call rpc.Call, response rpc.PartialResponse) {
+	writePart := response.WritePart
+	response.WritePart = func(write func([]byte)) error {
+		r.scheduler.progressCount.Add(1)
+		return writePart(write)
+	}
+	call.ReplyInParts(response)
+}
+
 // sendParts is the responseSender that builds the response as the client reads it.
 func (r *Read) sendParts(_ *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
 	limits := r.BuildBudget(fsm.UnlimitedBudget.ResponseBytes)
@@ -293,7 +303,7 @@ func (r *Read) sendParts(_ *rpc.FlushQueue, call rpc.Call, query *fsm.Query, eva
 	})
 	remainingBytes, monitor := totalBytes, startRevocationMonitor(query)
 	var part []byte
-	call.ReplyInParts(rpc.PartialResponse{
+	r.replyInParts(call, rpc.PartialResponse{
 		TotalBytes: totalBytes,
 		Timeout:    computeTransferTimeout(totalBytes),
 		WritePart: func(write func([]byte)) error {

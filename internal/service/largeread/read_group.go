@@ -205,6 +205,6 @@ func (c *RangeCall) transferResponse(response sharedResponse) error {
 		r.WaitForCore()
 		return r.answerCall(c.Call, c.Evaluate, r.sendResponse)
 	}
-	c.Call.ReplyInParts(rpc.NewSlicedResponse(response.message, computeTransferTimeout(len(response.message))))
+	r.replyInParts(c.Call, rpc.NewSlicedResponse(response.message, computeTransferTimeout(len(response.message))))
 	return nil
 }
