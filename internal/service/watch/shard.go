@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -88,6 +89,8 @@ type shard struct {
 
 	// unidentifiedStreams is nil unless identifyStreams is scheduled.
 	unidentifiedStreams map[*stream]struct{}
+	// streamsByBurst has the streams that create no watch until a burst of handshakes has ended.
+	streamsByBurst map[context.Context][]*stream
 }
 
 // postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. flushQueue may be nil.

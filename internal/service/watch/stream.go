@@ -80,8 +80,10 @@ func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
 	if s.feed != nil {
 		s.shard = h.reserveFeedShard(s.shard)
 	}
+	burst := s.getHandshakeBurst()
 	s.postTask(flushQueue, func() {
 		s.joinShard()
+		s.waitForBurst(burst)
 		s.checkAvailability()
 		s.scheduleIdentification()
 	})

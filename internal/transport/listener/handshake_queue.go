@@ -2,6 +2,7 @@ package listener
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"net"
 	"sync"
@@ -29,6 +30,8 @@ const (
 	minThrottledDuration = 20 * time.Millisecond
 	idleFactor           = 2
 	maxIdleDuration      = 300 * time.Millisecond
+	// maxBurstDuration bounds how long a persistent overload delays the watches of a new connection.
+	maxBurstDuration = 5 * time.Second
 )
 
 var errHandshakeDropped = errors.New("the TLS handshake was dropped from the queue, because of overload or because its client closed the connection")
@@ -49,6 +52,9 @@ type handshakeQueue struct {
 	newWaiters, startedWaiters list.List
 	prefersStarted             bool
 	backlog                    handshakeBacklog
+	// burst is nil, or lasts until no handshake waits for a core.
+	burst    context.Context
+	endBurst context.CancelFunc
 }
 
 func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
@@ -76,6 +82,8 @@ type handshake struct {
 	socket net.Conn
 	// The connection's goroutine owns these fields, except while h is a waiter.
 	hasHello, offersHTTP2, hasCore, hasReplied bool
+	// burst is the queue's burst at the latest wait of h, or nil.
+	burst context.Context
 
 	// The queue's mutex guards the remaining fields. clientDelay omits the current wait, whose waitStartTime is 0 if there is none.
 	clientDelay, waitStartTime time.Duration
@@ -151,19 +159,22 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	h.clientDelay, h.waitStartTime = h.clientDelay+clock.ReadMonotonic()-h.waitStartTime, 0
-	switch {
-	case q.freeCoreCount > q.countDisabledCores():
+	if q.freeCoreCount > q.countDisabledCores() {
 		q.freeCoreCount, h.hasCore, h.coreGrantTime = q.freeCoreCount-1, true, clock.ReadMonotonic()
 		return nil, nil
-	case h.hasReplied:
-		return &q.startedWaiters, q.startedWaiters.PushBack(h)
-	default:
-		h.enqueueTime = clock.ReadMonotonic()
-		if q.backlog.recordArrival(h.enqueueTime, q.newWaiters.Len(), cores.GetQuota()) {
-			q.dropStaleWaitersLocked(h.enqueueTime)
-		}
-		return &q.newWaiters, q.newWaiters.PushFront(h)
 	}
+	if q.burst == nil || q.burst.Err() != nil {
+		q.burst, q.endBurst = context.WithTimeout(context.Background(), maxBurstDuration)
+	}
+	h.burst = q.burst
+	if h.hasReplied {
+		return &q.startedWaiters, q.startedWaiters.PushBack(h)
+	}
+	h.enqueueTime = clock.ReadMonotonic()
+	if q.backlog.recordArrival(h.enqueueTime, q.newWaiters.Len(), cores.GetQuota()) {
+		q.dropStaleWaitersLocked(h.enqueueTime)
+	}
+	return &q.newWaiters, q.newWaiters.PushFront(h)
 }
 
 // releaseCore starts a wait for the client. It does nothing without a core.
@@ -191,6 +202,9 @@ func (q *handshakeQueue) assignCoreLocked() {
 	waiters := &q.newWaiters
 	if q.prefersStarted = !q.prefersStarted; waiters.Len() == 0 || (q.prefersStarted && q.startedWaiters.Len() > 0) {
 		waiters = &q.startedWaiters
+	}
+	if waiters.Len() == 0 && q.burst != nil {
+		q.endBurst()
 	}
 	if waiters.Len() == 0 || q.freeCoreCount < q.countDisabledCores() {
 		q.freeCoreCount++

@@ -19,7 +19,9 @@ type Conn struct {
 	net.Conn
 	// TLSState is nil without TLS.
 	TLSState *tls.ConnectionState
-	session  *tlsSession
+	// HandshakeBurst is nil, or ends when the server has finished the handshakes that waited beside this one.
+	HandshakeBurst context.Context
+	session        *tlsSession
 }
 
 // StartTLS runs the handshake of newConn, which is tls.Server or tls.Client.
