@@ -75,6 +75,8 @@ type Threads struct {
 	parking parkingPolicy
 	// sharedCore is the core of all loops, or noCore.
 	sharedCore int
+	// shareCount counts the calls of SharePollerCores that are in effect.
+	shareCount int
 	// isConfined means that the threads without a loop are on sharedCore too.
 	isConfined bool
 }
@@ -173,9 +175,7 @@ func (t *Threads) BindPoller(index int) *Loop {
 	if t == nil || t.cores == nil {
 		return &Loop{threads: t}
 	}
-	loop := t.bindLoop(t.cores[index : index+1])
-	loop.isPoller = true
-	return loop
+	return t.bindLoop(t.cores[index:index+1], true)
 }
 
 // GetPollerCPUTime returns the CPU time that the average poller has used on its own core. It is 0 without pinning.
@@ -191,7 +191,7 @@ func (t *Threads) BindService() *Loop {
 	if t == nil || t.cores == nil {
 		return &Loop{threads: t}
 	}
-	return t.bindLoop(t.cores[t.pollerCount:])
+	return t.bindLoop(t.cores[t.pollerCount:], false)
 }
 
 // Placement selects the cores of a service loop.
@@ -229,8 +229,8 @@ func (l *Loop) SetPlacement(placement Placement) {
 	}
 }
 
-func (t *Threads) bindLoop(cores []int) *Loop {
-	loop := &Loop{threads: t, cores: cores}
+func (t *Threads) bindLoop(cores []int, isPoller bool) *Loop {
+	loop := &Loop{threads: t, cores: cores, isPoller: isPoller}
 	loop.lockThread()
 	return loop
 }
@@ -245,7 +245,7 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 	t.releaseThreadLocked(loop)
 	loop.ownsThread.Store(true)
 	t.owners[threadID], loop.threadID = loop, threadID
-	t.configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
+	t.configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.getNiceLocked(loop))
 }
 
 func (t *Threads) releaseThreadLocked(loop *Loop) {

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/cores"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
@@ -43,6 +44,8 @@ type handshakeQueue struct {
 	slots     chan struct{}
 	eviction  rate.Sometimes
 	coreCount int
+	// threads is nil, or has the pollers that share their cores during a burst.
+	threads *eventloop.Threads
 
 	mutex         sync.Mutex
 	pending       map[*handshake]struct{}
@@ -59,7 +62,10 @@ type handshakeQueue struct {
 
 func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
 	maxPendingCount := min(max(options.OutputBudget.GetLimitBytes()/pendingHandshakeBytes, minPendingHandshakes), maxPendingHandshakes)
-	return newBoundedHandshakeQueue(maxPendingCount, (len(options.Pollers.GetPollers())+1)/2)
+	// A handshake gets half of a busy poller's core, and the whole of an idle one's.
+	queue := newBoundedHandshakeQueue(maxPendingCount, len(options.Pollers.GetPollers()))
+	queue.threads = options.Pollers.GetThreads()
+	return queue
 }
 
 func newBoundedHandshakeQueue(maxPendingCount, coreCount int) *handshakeQueue {
@@ -165,6 +171,7 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 	}
 	if q.burst == nil || q.burst.Err() != nil {
 		q.burst, q.endBurst = context.WithTimeout(context.Background(), maxBurstDuration)
+		context.AfterFunc(q.burst, q.threads.SharePollerCores())
 	}
 	h.burst = q.burst
 	if h.hasReplied {

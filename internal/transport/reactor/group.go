@@ -15,6 +15,7 @@ import (
 // Group runs the pollers of a process.
 type Group struct {
 	pollers       []*Poller
+	threads       *eventloop.Threads
 	assignedCount atomic.Uint64
 	writerLoop    writerLoop
 	// getWriterLoop starts writerLoop at its first call.
@@ -26,7 +27,7 @@ type Group struct {
 // StartGroup starts the pollers of threads, each on a thread of its own. If threads is nil,
 // it starts one poller that waits in the Go scheduler, which is the cheapest form for a mostly idle process.
 func StartGroup(threads *eventloop.Threads) (*Group, error) {
-	g := &Group{}
+	g := &Group{threads: threads}
 	g.getWriterLoop = sync.OnceValue(func() *writerLoop { return g.startWriterLoop(threads) })
 	for index := range threads.GetPollerCount() {
 		poller, err := NewPoller()
@@ -46,6 +47,9 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 	}
 	return g, nil
 }
+
+// GetThreads returns the argument of StartGroup.
+func (g *Group) GetThreads() *eventloop.Threads { return g.threads }
 
 // GetPollers returns the pollers in the order of FlushQueue.GetShardIndex. The caller must not modify the slice.
 func (g *Group) GetPollers() []*Poller { return g.pollers }
