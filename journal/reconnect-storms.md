@@ -1,0 +1,38 @@
+# Reconnect storms: handshakes first, then watches
+
+## Problem
+
+When a replica dies, its hosts move to the others. Each needs a TLS handshake, 20 renewals and 80 watches, and a holder gives up 4 s after a renewal was due.
+[`storm.sh`](experiments/reconnect-storm/storm.sh) runs `fleet` with a TTL of 10 s and kills one replica or all.
+Its requests other than renewals are at a tenth of the standard rate and its reads at a hundredth, or 250,000 a second in all for 600,000 workers.
+
+On a quiet 32-core machine, with five replicas on three cores each, that load already has a p99 of about 100 ms. One death then lost 13,746 leases.
+
+## Cause
+
+The first guess was that creating watches took the time. The profile of a surviving replica showed almost none of that, and under 0.5 s of handshakes in 5 s. It finished about 90 handshakes a second, of 1,500 that waited.
+The pollers were busy with established clients, and have nine times the weight of a goroutine's thread. So the order was the reverse of the intended one.
+A starved step also looks like one that a CPU quota has stopped, after which its core [stays unused](handshake-burst.md): 32 of 923 steps did.
+
+Smaller runs hid this: with two cores the loops have no priority, and with fewer workers they leave idle time.
+
+## Changes
+
+1. **Queued creations wait in the memory of their watches.** Past 64 MiB per poller, streams used to end and start over. Flow control cannot help: a stream's four requests fit in its first window, and a paused connection would hold back its renewals.
+   A queued request is smaller than its watch, so the limit is now the memory of the watches that the process could still create.
+2. **During a burst of handshakes the pollers have the goroutines' priority,** and there is one handshake per poller instead of one per two. A handshake thus gets half of a busy core, and all of an idle one.
+3. **The watches of a connection from that burst wait for its end,** for at most 5 s. Earlier connections and the feeds of proxies do not wait.
+
+## Results
+
+RESULTS
+
+## Not built
+
+**TLS resumption.** A handshake costs a replica about 0.6 ms: 35% for the key exchange, 34% for the client's certificate, 11% for the signature and 8% for reading the files.
+TLS 1.3 repeats the key exchange, so resumption would save under half. etcd's Go client keeps no sessions unless its application configures a cache, and the tickets' key would have to be replicated.
+
+**Deferring expiry after a restart.** The packages and etcd's client give up on their own clocks, so it would keep the lease and not the job.
+
+**Tests.** watch: `ReconnectingFleetWithinWatchLimitKeepsItsStreams`, `RequestsBeyondWatchLimitEndUnreadStreamsFirst`, `WatchesOfReconnectingClientsFollowTheirHandshakeBurst`.
+listener: `OnlyQueuedHandshakeJoinsBurstThatEndsWithQueue`. eventloop: `OnlyPollersLoseTheirPriorityWhileTheyShareCores`.
