@@ -292,6 +292,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [timed-out-write](timed-out-write.md) | A write that timed out committed later |
 | [canceled-write](canceled-write.md) | A write committed after its client's deadline |
 | [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
+| [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
 | [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
 | [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |

@@ -25,7 +25,16 @@ Smaller runs hid this: with two cores the loops have no priority, and with fewer
 
 ## Results
 
-RESULTS
+Seconds from when a renewal was due, or a stream broke, until its answer. One run each.
+
+| Load | Build | Renewals, p99 / max | Watches, p50 / max |
+|---|---|---|---|
+| Four busy cores, 78,000 workers, one of five replicas dies | Change 1 | 1.3 / 3.0 | 0.8 / 2.7 |
+| | All | 0.8 / 2.8 | 1.9 / 3.2 |
+| Four busy cores, 90,000 workers, the only replica restarts on two of them | None | 5.7 / 6.9 | 3.0 / 6.9 |
+| | Changes 1 and 3 | 5.8 / 7.0 | 8.8 / 11.2 |
+
+Change 3 gained nothing by itself, because one core for handshakes was the limit.
 
 ## Not built
 

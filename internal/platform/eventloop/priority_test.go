@@ -40,7 +40,9 @@ func TestOnlyPollersLoseTheirPriorityWhileTheyShareCores(t *testing.T) {
 	initialNice := readNice(service)
 	expectPollerNice := func(expected int32) {
 		t.Helper()
-		if pollerNice, serviceNice := readNice(poller), readNice(service); pollerNice != expected || serviceNice != initialNice {
+		pollerNice := readNice(poller)
+		serviceNice := readNice(service)
+		if pollerNice != expected || serviceNice != initialNice {
 			t.Errorf("nice is %d for the poller and %d for the service, expected %d and %d",
 				pollerNice, serviceNice, expected, initialNice)
 		}

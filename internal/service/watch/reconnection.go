@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"slices"
 
 	"quorate/internal/transport/rpc"
 )
@@ -27,11 +28,17 @@ func (s *stream) waitForBurst(burst context.Context) {
 		return
 	}
 	owner := s.shard
-	if owner.streamsByBurst[burst] == nil {
+	streams, isKnown := owner.streamsByBurst[burst]
+	if !isKnown {
 		context.AfterFunc(burst, func() { owner.postTask(nil, func() { owner.resumeCreations(burst) }) })
 	}
+	if len(streams) == cap(streams) {
+		// The list grows only with the open streams.
+		streams = slices.DeleteFunc(streams, func(held *stream) bool { return held.isClosed })
+		streams = slices.Grow(streams, len(streams))
+	}
 	s.isRateLimited = true
-	owner.streamsByBurst[burst] = append(owner.streamsByBurst[burst], s)
+	owner.streamsByBurst[burst] = append(streams, s)
 }
 
 func (s *shard) resumeCreations(burst context.Context) {

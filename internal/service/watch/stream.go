@@ -55,6 +55,7 @@ type stream struct {
 
 	// creationCount counts the create requests since the last reservation, for which the stream waits while isRateLimited is set.
 	creationCount uint8
+	// isRateLimited is also set while the stream waits for a burst of handshakes.
 	isRateLimited bool
 
 	isPaused bool

@@ -52,7 +52,8 @@ func startHandshakeFixture(t *testing.T, maxPendingCount int, handleHello func(s
 	socket := testutil.RequireResult(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
 	go func() { _ = server.Serve(socket) }()
 	t.Cleanup(func() { server.Drain(0) })
-	return &handshakeFixture{server, socket.Addr().String(), &tls.Config{InsecureSkipVerify: true}, bursts} //nolint:gosec // The server names only label the handshakes.
+	clientTLS := &tls.Config{InsecureSkipVerify: true} //nolint:gosec // The server names only label the handshakes.
+	return &handshakeFixture{server, socket.Addr().String(), clientTLS, bursts}
 }
 
 func (f *handshakeFixture) runHandshake(ctx context.Context, serverName string, protocols ...string) error {
