@@ -49,6 +49,26 @@ def test_outage_suspends_only_those_that_allow_it(deployment: Deployment) -> Non
     client.close()
 
 
+def test_lone_waiter_outlasts_paused_replica(deployment: Deployment) -> None:
+    """No suspendable holder keeps the waiter's lease in use."""
+    replica = deployment.start_replica()
+    client = deployment.open_client(TTL)
+    holder = deployment.open_client().acquire_lock("a")
+    waiter = start_acquisition(client, "a", 2)
+    first_token = max(stored.create_revision for stored in client.list_keys("a/"))
+    (lease,) = client._registry._shared_leases
+    replica.send_signal(signal.SIGSTOP)
+    wait_until(lambda: lease.get_time_until(1) < 0)
+    replica.send_signal(signal.SIGCONT)
+    holder.close()
+    lock = waiter.result()
+    # The lease may have expired during the pause. Only then does the waiter have a new position.
+    assert (lock.token == first_token) == (lock.key == f"a/{lease.id:x}")
+    assert lock.token >= first_token
+    assert lock.commit_operations().succeeded
+    wait_until(lambda: [stored.key for stored in client.list_keys("")] == [lock.key])
+
+
 @pytest.mark.usefixtures("_without_watches")
 def test_suspended_lock_resumes_only_if_intact(deployment: Deployment, interceptors: Interceptors) -> None:
     """The cluster gets the renewals, but their responses are lost."""
