@@ -8,8 +8,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-
-	"quorate/client"
 )
 
 func newBarrierCommand() *cobra.Command {
@@ -34,10 +32,14 @@ func newBarrierCommand() *cobra.Command {
 			return errors.New("--participant is empty: omit it for a new participant")
 		}
 		name := arguments[0]
-		return options.runWithLibraryClient(command, func(store *client.Client) error {
-			return options.waitForName(command, store, name, "did not open", func(ctx context.Context) error {
-				return store.Barrier(name, *participantCount).Wait(ctx, cmp.Or(*participant, rand.Text()), *generation)
-			})
+		// Unlike that of runWithLibraryClient, this wait follows a restored cluster.
+		store, err := options.openLibraryClient(0)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return options.waitForName(command, store, name, "did not open", func(ctx context.Context) error {
+			return store.Barrier(name, *participantCount).Wait(ctx, cmp.Or(*participant, rand.Text()), *generation)
 		})
 	}
 	return command

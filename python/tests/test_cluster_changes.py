@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from concurrent import futures
 
 import pytest
 from conftest import TIMEOUT, Deployment, run_in_loop, wait_until
@@ -41,6 +42,18 @@ def test_client_follows_restored_cluster_and_reloads_certificates(deployment: De
             lock.commit_operations()
         client.acquire_lock("job").commit_operations(quorate.Put("config/new", "2"))
         wait_until(lambda: cache.get_snapshot().values == {"config/new": b"2"})
+
+
+def test_barrier_participant_arrives_again_in_restored_cluster(deployment: Deployment) -> None:
+    replica = deployment.start_replica()
+    client = deployment.open_client()
+    waiter = futures.ThreadPoolExecutor(1).submit(client.wait_at_barrier, "step", "a", 2, timeout=TIMEOUT)
+    wait_until(lambda: client.list_keys("step/"))
+    stop_replica(replica)
+    restore_empty_cluster(deployment, client)
+    deployment.start_replica(data_directory="restored")
+    deployment.open_client().wait_at_barrier("step", "b", 2, timeout=TIMEOUT)
+    assert waiter.result() is None
 
 
 def test_client_does_not_follow_unrelated_cluster(deployment: Deployment) -> None:

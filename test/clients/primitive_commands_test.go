@@ -183,3 +183,18 @@ func TestBarrierAndCounterCommands(t *testing.T) {
 	expectExit(t, startCommand(t, c, "put", "text", "x"), 0, `\d+`)
 	expectExit(t, startCommand(t, c, "add", "text"), 1, ".*decimal.*")
 }
+
+func TestBarrierCommandArrivesAgainInRestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	first := startCommand(t, c, "barrier", "b", "--participants", "2", "--participant", "a")
+	cluster.WaitForKeyCount(t, c.NewClient(), "b/arrived/0/a", 1)
+	formerID := c.GetID()
+	c.Replicas[0].Kill()
+	c.RestoreEmpty(formerID)
+	c.StartAll()
+	c.WaitForLeader()
+	second := startCommand(t, c, "barrier", "b", "--participants", "2")
+	expectExit(t, first, 0, ".*")
+	expectExit(t, second, 0, ".*")
+}

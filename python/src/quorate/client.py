@@ -31,7 +31,7 @@ from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
 from ._watch import wait_for_event
 from .cache import BaseCache, Cache
-from .errors import ClosedError, LockHeldError
+from .errors import ClosedError, ClusterChangedError, LockHeldError
 from .lock import BaseLock, Lock, Share, encode_share
 from .session import BaseSession, Session
 from .transactions import (
@@ -330,14 +330,16 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
             return stored.value.isdigit() and int(stored.value) > generation
 
         async def wait_for_opening(context: Context) -> None:
-            connection = self._bind_connection()
+            method = COORDINATION_SERVICE + "Arrive"
+            key_range = (request.name + b"/open", b"")
             while True:
-                method = COORDINATION_SERVICE + "Arrive"
-                response = await connection.send_request(context, method, request, coordination.ArriveResponse)
-                key_range = (request.name + b"/open", b"")
-                revision = response.header.revision
-                if response.is_open or await wait_for_event(connection, context, key_range, revision, is_opening):
-                    return
+                connection = self._bind_connection()
+                # A restored cluster may lack the arrival.
+                with contextlib.suppress(ClusterChangedError):
+                    response = await connection.send_request(context, method, request, coordination.ArriveResponse)
+                    revision = response.header.revision
+                    if response.is_open or await wait_for_event(connection, context, key_range, revision, is_opening):
+                        return
 
         return Call(self._context, wait_for_opening, timeout=timeout)
 
