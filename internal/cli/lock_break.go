@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 	"quorate/client"
@@ -51,6 +52,10 @@ func (o *holderOptions) breakLock(command *cobra.Command, name string, request *
 				"nothing broken: %q is not held with token %d: `quorate locks` shows its holder", name, request.Token)
 		}
 		key := &mvccpb.KeyValue{Key: holder.Key, Value: holder.Value, CreateRevision: holder.Token}
+		var job coordinationpb.Job
+		if holder.Form == coordinationpb.ContenderForm_CONTENDER_FORM_WORKER && proto.Unmarshal(key.Value, &job) == nil {
+			key.Value = job.Owner
+		}
 		if err := o.printLeader(command.OutOrStdout(), key); err != nil {
 			return explainOutputError(err)
 		}

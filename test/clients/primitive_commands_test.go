@@ -107,6 +107,18 @@ func TestQueueWorkerOutlastsOutageBetweenJobs(t *testing.T) {
 	worker.WaitForLog("started 2")
 }
 
+func TestBreakOfJobPrintsItsWorker(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--jobs", "1", "--",
+		"sh", "-c", `echo "$QUORATE_FENCING_TOKEN started"; exec sleep 600`)
+	worker.WaitForLog("started")
+	token := strings.Fields(worker.ReadLog())[0]
+	expectExit(t, startCommand(t, c, "lock", "q", "--break", token), 0, token+`\t[^"\s]+ pid \d+\n.*`)
+	expectExit(t, worker, 76, ".*the lock was broken")
+}
+
 func TestQueueWorkerExitsIfItsCommandCannotStart(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
