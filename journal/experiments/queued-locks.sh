@@ -17,7 +17,7 @@ run_workload() {
 	bin/quorate-bench run-local -q --system "q=${QUORATE:-bin/quorate}" --replicas 3 \
 		--server-cores "${SERVER_CORES:-0-11}" --topology "$topology" $proxy_flags -- \
 		"$@" --duration "${DURATION:-5s}" --warmup "${WARMUP:-3s}" 2>&1 |
-		grep -oE "($figures) [0-9.]+|$rates|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}|$failures" |
+		grep -oE "($figures) [0-9.]+|$rates|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}|$failures|steal: ([1-9]|0.[3-9])[0-9.]*" |
 		paste -sd,
 }
 
@@ -66,7 +66,9 @@ for topology in $topologies; do
 			;;
 		queue)
 			figures='grants/s|claim p(50|99) ms|µs/grant|requests/grant'
-			run_workload work-queue --workers 60000 --jobs-per-second 50000
+			for rate in 25000 50000; do
+				run_workload work-queue --workers 60000 --jobs-per-second "$rate"
+			done
 			run_workload work-queue --lock-client package --workers 10000 --jobs-per-second 5000
 			figures='grants/s|µs/grant|requests/grant'
 			run_workload work-queue --items 1000000
