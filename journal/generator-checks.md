@@ -83,14 +83,16 @@ Now the heap is made resident before the load, with room for the expected growth
 | H, `runtime.goyield` instead of `Gosched` (Y) | 1.2 | |
 | H, C and Y | 0.72 | 83, 10.5 |
 | H, C, no checker | 0.48 | |
+| H, no checker; a later build without the timers, 6 s | 1.3, 1.3 | 80 |
 | H, Y, no checker | | 6.9 |
 | H, C, Y, no checker | 0.32 | 11.3 |
 
-C and Y are not kept: they need a further mode of `eventloop` and a link to the runtime's internals, and the checker caused most of what they cure.
+C and Y were first left out, on the guess that the checker had caused most of what they cure. The row without them disproved that, so all four are kept.
+Y applies to every loop, and C to `fleet --client batch` without a scenario. The last row was not repeated on the final build.
 
 **The floor.** At rate 10 a shard has 215,000 requests and 170,000 deliveries a second. Sending costs it about 1 µs, and a response or a delivery about as much, with the system calls.
 That is 60% of its core, so the rate is sustained, without a dropped request. What remains of the send lag comes from polls of 1.2 ms, in which a shard reads a backlog of 256 KiB.
-The replicas then use 13 of their 15 cores and answer in bursts. At rate 5 the read p99 is still 17 to 19 ms with a send lag of 0.3 to 0.5.
+The replicas then use 13 of their 15 cores and answer in bursts. At rate 5 the read p99 is still 17 to 21 ms, whatever the send lag.
 
 **The connections are unchanged.** A proxy opens its feed on its first data connection, beside batch streams, so watches on connections of their own would not be its load.
 Sending in the middle of a poll was not built: it would move the delay from `send_lag` to the responses.

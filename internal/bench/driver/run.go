@@ -31,6 +31,8 @@ type Run struct {
 	Control *Control
 	// AllocatedBytesPerSecond is the workload's upper estimate for its load in this process. It may be 0.
 	AllocatedBytesPerSecond float64
+	// NeedsOnlyShards means that the other threads have little work during the load, and can leave the shards' cores.
+	NeedsOnlyShards bool
 
 	_ [cacheLineBytes]byte
 	// ObservedRevision is the highest revision in any answer or event so far.
@@ -167,6 +169,10 @@ func (r *Run) WaitForSetup(ctx context.Context, subject string, getCount func(*S
 // drain are part of the result, but only the measurement counts toward rates.
 func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 	r.prepareHeap()
+	if r.NeedsOnlyShards {
+		r.Options.Threads.SetPollerCoresExclusive(true)
+		defer r.Options.Threads.SetPollerCoresExclusive(false)
+	}
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	run.Result.AllowanceMilliseconds = c.LatencyAllowance.Seconds() * 1000
 	f := newFleet(*c, run)
 	if run.Options.Client == driver.BatchClient {
+		run.NeedsOnlyShards = c.Scenario == ""
 		run.AllocatedBytesPerSecond = driver.BatchBytesPerRequest * f.totalRate / float64(run.Options.ProcessCount)
 	}
 	if err := f.setUp(ctx); err != nil {

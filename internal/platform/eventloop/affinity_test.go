@@ -43,6 +43,23 @@ func TestPinningKeepsLaterAffinityChange(t *testing.T) {
 	}
 }
 
+func TestExclusivePollerCoresExcludeOtherThreads(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
+	threads := NewThreads(t.Context(), ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: 1, IsPinned: true})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, isExclusive := range []bool{true, false} {
+		threads.SetPollerCoresExclusive(isExclusive)
+		var actual unix.CPUSet
+		if err := unix.SchedGetaffinity(0, &actual); err != nil || actual.IsSet(threads.cores[0]) == isExclusive {
+			t.Errorf("with isExclusive %t, the affinity is %x (error %v) and the poller's core is %d",
+				isExclusive, actual[0], err, threads.cores[0])
+		}
+	}
+}
+
 func TestCloseReleasesConfinedThreads(t *testing.T) {
 	if rerunInChildProcess(t) {
 		return

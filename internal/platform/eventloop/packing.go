@@ -92,6 +92,8 @@ func (t *Threads) placeThreadsLocked() {
 // getCoresLocked takes nil for a thread without a loop.
 func (t *Threads) getCoresLocked(loop *Loop) []int {
 	switch {
+	case loop == nil && t.hasExclusivePollerCores:
+		return t.cores[t.pollerCount:]
 	case loop == nil && !t.isConfined:
 		return t.cores
 	case t.sharedCore == noCore:

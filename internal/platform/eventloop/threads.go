@@ -79,6 +79,8 @@ type Threads struct {
 	shareCount int
 	// isConfined means that the threads without a loop are on sharedCore too.
 	isConfined bool
+	// hasExclusivePollerCores is the argument of SetPollerCoresExclusive.
+	hasExclusivePollerCores bool
 }
 
 // NewThreads sets GOMAXPROCS so that each loop has a processor besides those of the other goroutines.
@@ -192,6 +194,20 @@ func (t *Threads) BindService() *Loop {
 		return &Loop{threads: t}
 	}
 	return t.bindLoop(t.cores[t.pollerCount:], false)
+}
+
+// SetPollerCoresExclusive keeps the threads without a loop off the cores of pinned pollers, or ends that restriction.
+// It suits pollers that never sleep: a thread that the kernel queues behind one waits for milliseconds.
+func (t *Threads) SetPollerCoresExclusive(isExclusive bool) {
+	if t == nil || t.cores == nil {
+		return
+	}
+	t.mutex.Lock()
+	t.hasExclusivePollerCores = isExclusive
+	t.mutex.Unlock()
+	for threadID := range t.iterateThreadIDs {
+		t.reconfigureThread(threadID)
+	}
 }
 
 // Placement selects the cores of a service loop.
