@@ -93,7 +93,9 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	program.Environment = append(environment, program.Environment...)
 	program.IsSuspendable = o.isSuspendable
 	job, err := supervisor.Start(holder, o.buildLibraryConfig(o.ttl), program)
-	if err != nil {
+	if err != nil && holder.Context().Err() != nil {
+		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", err)
+	} else if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
 	exitCode, err := job.WaitForCommand(ctx)

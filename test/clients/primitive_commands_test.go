@@ -141,7 +141,9 @@ func TestQueueCommandsRunEachJobInOrderOfPriority(t *testing.T) {
 	expectQueue(0, ".*already has the item low.*\nlow", "submit", "q", "other", "--id", "low")
 	expectQueue(0, "bad", "submit", "q", "fail", "--id", "bad", "--priority", "1", "--max-attempts", "2")
 	expectQueue(0, `NAME.*\nq +2 +0 +0`, "list")
-	expectExit(t, startCommand(t, c, "locks"), 0, `NAME.*\nq +items .*\[2 waiting\]`)
+	for _, prefix := range []string{"", "q", "q/"} {
+		expectExit(t, startCommand(t, c, "locks", prefix), 0, `NAME.*\nq +items .*\[2 waiting\]`)
+	}
 	expectQueue(0, `.*attempt 1 of item "bad" ended with the exit code 3.*attempt 2 of item "bad"[^\n]*`,
 		"work", "q", "--jobs", "3", "--output-prefix", "out/", "--", "sh", "-c",
 		`read -r value; echo "$value $QUORATE_JOB_ID $QUORATE_JOB_ATTEMPT"; [ "$value" != fail ] || exit 3`)

@@ -62,7 +62,7 @@ func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string
 		return conn.Invoke(ctx, wire.ListLeasedKeysMethod, request, &response, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	}
 	var err, queueErr error
-	name, isInsideLock := strings.CutSuffix(strings.TrimRight(prefix, "-0123456789abcdef"), "/")
+	name, isInsideLock := cutContenderSuffix(prefix)
 	if isInsideLock {
 		if err = readKeys(name, name+"/"); status.Code(err) == codes.PermissionDenied {
 			err = readKeys(name+"/", name+"/")
@@ -88,6 +88,11 @@ func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string
 	})
 	listing.RemainingSeconds, err = wire.DecodeRemainingTTLs(extensions)
 	return listing, err
+}
+
+// cutContenderSuffix returns the name of the lock in whose contender's key prefix may end.
+func cutContenderSuffix(prefix string) (name string, isInsideLock bool) {
+	return strings.CutSuffix(strings.TrimRight(prefix, "-0123456789abcdef"), "/")
 }
 
 // groupKeys returns the locks that keyValues form, sorted by name. Of the keys without a lease, only contenders count.

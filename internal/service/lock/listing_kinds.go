@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
@@ -154,7 +155,11 @@ func ListQueues(
 
 // AddQueueDepths sets the WaitingItemCount of each work queue with prefix, and adds the queues that have no worker.
 func (l *Listing) AddQueueDepths(ctx context.Context, conn grpc.ClientConnInterface, prefix string) error {
-	queues, err := ListQueues(ctx, conn, prefix)
+	namePrefix, isInsideLock := cutContenderSuffix(prefix)
+	if !isInsideLock {
+		namePrefix = prefix
+	}
+	queues, err := ListQueues(ctx, conn, namePrefix)
 	if status.Code(err) == codes.Unimplemented ||
 		coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED {
 		// A cluster has no queue before `upgrade finalize`.
@@ -166,6 +171,9 @@ func (l *Listing) AddQueueDepths(ctx context.Context, conn grpc.ClientConnInterf
 			return bytes.Compare(state.Name, name)
 		})
 		if !isListed || listedStates[index].Kind != KindJobs {
+			if !strings.HasPrefix(string(queue.Name)+"/", prefix) {
+				continue
+			}
 			index = len(l.States)
 			l.States = append(l.States, State{Name: queue.Name, IsQueued: true, Kind: KindJobs})
 		}
