@@ -133,6 +133,10 @@ func (s *staleReads) acquireLink(ctx context.Context, endpoints []route.Endpoint
 	s.dropLinkLocked()
 	s.endpointIndex = (s.endpointIndex + 1) % len(endpoints)
 	s.link, _ = s.proxy.dialLink(ctx, endpoints[s.endpointIndex], 0, maxStaleResponseBytes) // The routing logs failures.
+	// A server such as etcd would ignore the cluster that a read names, and answer from its own data.
+	if s.link != nil && verifyClusterCheck(ctx, s.link) != nil {
+		s.dropLinkLocked()
+	}
 	return s.link.acquireReference()
 }
 

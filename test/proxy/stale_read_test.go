@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"crypto/rand"
+	"strconv"
 	"testing"
 	"time"
 
@@ -73,5 +74,23 @@ func TestSerializableReadWithoutQuorumMissesNoAcknowledgedWrite(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	if response, err := kv.Range(ctx, read); err == nil && response.Count != 1 {
 		t.Errorf("the read returned %v, expected the acknowledged key or an error", response)
+	}
+}
+
+// etcd ignores the cluster and the revision that a read names.
+func TestSerializableReadWithoutQuorumUsesNoOtherCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	other := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	endpoints := append(c.GetEndpoints(), cluster.StartEtcd(t), other.Replicas[0].ClientAddress)
+	clusterID := testutil.RequireResult(c.Replicas[0].GetStatus())(t).Header.ClusterId
+	proxy := c.StartProxyTo(endpoints, "--cluster-id", strconv.FormatUint(clusterID, 16))
+	ctx := newContext(t)
+	kv := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress))
+	testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
+	c.Replicas[0].Kill()
+	response, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte("key"), Serializable: true})
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("the read returned %v and %v, expected Unavailable", response, err)
 	}
 }
