@@ -81,6 +81,18 @@ One run with the default sizes, 10.3 GB of quota and 8.6 GB of snapshot. All pro
 In the last row the transfer took 11 s until it was on disk, and the indexing after the reopening 11 s, several times that of the restart. The cause was not found.
 After the load, 11,114 of 11,213 MiB were in huge pages. A backup of this size and a rebuild under load have no figure: that run reached its time limit during the backup.
 
+## What an independent test found
+
+Three replicas with a limit of 768 MiB and 83% of the quota in use, on tmpfs and three shared cores, under checked overwrites, reads, watches, locks and a work queue.
+
+- **A reopened replica could stay on one core.** An idle process confines its threads, and the next `NewThreads` took that for the process's affinity. `Threads.Close` now releases them.
+  That may be the cause of the slow indexing above, which was not measured again.
+- **A waiting `Lock` call delayed the reopening by 4 to 5 s,** because the stopped replica retried its withdrawal. Under writes it then needed another snapshot.
+  With both fixes, the time from a resume until the replica was ready fell from 8.1-10.9 s to 1.0-1.3 s, in four rounds each.
+- **Open:** a stalled backup under overwrites can fill a disk that has no room for a second copy of the data. The replica's next save then fails, and it exits.
+
+49 rounds of kills, pauses and shutdowns during transfers, 20 of them while the replicas alternated between 0.4 and this release, lost no write and gave no stale read.
+
 ## Restart: the target is missed for 2 GB
 
 The target is 1.5 times a plain read. A start reads for 0.55 s with mostly idle cores, indexes with all of them, and replays up to 0.8 s of log on one.

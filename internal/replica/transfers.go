@@ -81,6 +81,8 @@ func (c *consensusStage) handleSnapshot(header *raft.Message, received *snapshot
 	}
 	c.config.Logger.Info("installing a snapshot", "index", received.Position.Index)
 	if c.receivedSnapshot != nil {
+		// Apply may have skipped entries whose proposers still wait, and only the reopening fails those.
+		received.IsOnDiskOnly = received.IsOnDiskOnly || c.receivedSnapshot.IsOnDiskOnly
 		c.rejectSnapshot(c.receivedSnapshot)
 	}
 	c.receivedSnapshot = received
