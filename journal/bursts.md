@@ -40,5 +40,6 @@ Responses up to 64 KiB are still copied at once, so a client that requests half 
 
 Two tests used a burst of 40 or 48 puts of 1 MiB to provoke the refusals that they check. Such a burst now waits, so they send thousands of puts of 15 KiB, which exceed the client's share of the memory:
 `TestRefusedWritesAreNotExecuted` and `TestWritesThatProxyRefusesAreNotExecuted`.
+Both fail if the limit that refuses those puts is removed or answers otherwise. The first had then stopped reaching the replica's limit of pending proposals, so it has a second case with puts below 4 KiB.
 
 `TestReplicaWithoutQuorumLimitsReads` hung at first. It sends 100 large requests before it ends any of their streams, and each kept its credit. A complete request now counts only from the end of its stream.

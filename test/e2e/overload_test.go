@@ -19,13 +19,21 @@ import (
 // While its followers are paused, a leader queues writes up to their client's share of the memory, and refuses the others.
 func TestRefusedWritesAreNotExecuted(t *testing.T) {
 	t.Parallel()
+	// The queue of large writes refuses a put from 4 KiB, and the limit of pending proposals a smaller one.
+	t.Run("large", func(t *testing.T) { checkRefusedWrites(t, 15<<10, 2000) })
+	t.Run("small", func(t *testing.T) { checkRefusedWrites(t, 4000, 3000) })
+}
+
+func checkRefusedWrites(t *testing.T, valueBytes, putCount int) {
+	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s", "--memory-limit", "512MiB"}})
 	leader := c.WaitForLeader()
 	client := leader.NewClient()
 	for _, follower := range c.ListReplicasExcept(leader) {
 		follower.Pause()
 	}
-	value, results := strings.Repeat("x", 15<<10), make([]error, 2000)
+	value := strings.Repeat("x", valueBytes)
+	results := make([]error, putCount)
 	var puts sync.WaitGroup
 	var hasRefusal atomic.Bool
 	for index := range results {
