@@ -80,4 +80,30 @@ At scale 0.02 the replicas took 3.05 to 3.2 cores with a read p99 of 1.2 ms: con
 A follower's read needs four messages between idle cores. Only pacing removes those, and it raises the p99, so 1.5 cores with no worse p99 was not attempted. [light-load](light-load.md) has the trade.
 
 `queued-locks --locks 8000 --waiters 7 --hold 100ms` took 101 µs per grant: pollers 48, apply 30 on three replicas, consensus and storage 15.
-A grant is two calls and the creation and cancellation of a watch, which takes a third of the pollers' time. Nothing was changed for it.
+A grant is two calls and the creation and cancellation of a watch, which takes a third of the pollers' time. No change aimed at it.
+
+## Result
+
+`1a5c2a9d` and `c78faed5` alternately, on one machine, with the same generator. The new build has other changes too. The first run of `1a5c2a9d` in each row with two
+was disturbed by the hypervisor. Latencies are p50 / p99 in ms.
+
+| | `1a5c2a9d` | New |
+|---|---|---|
+| Scale 1, 2 GB: read | 3.0 / 37 (20 s, 0.6 core of steal) | 1.85 / 4.2 and 1.96 / 6.2 (60 s each) |
+| Write p99; watch p99 | 741; 729 | 6.1 and 7.3; 35 and 38 |
+| Objective | Missed | **Met once, missed once** |
+| µs per request | 39.7 | 35.5, 36.7 |
+| Scale 0.02: cores; read p99 | 2.77; 1.0 | 2.70; 1.0 |
+| `--client batch --rate 5`, 40 MB, 4 s: read | 5.5 / 15.8 | 2.9 / 8.6 |
+| Rate 10: read | Not run | 17 / 130, with a send lag of 73 |
+| Queued locks, µs per grant | | 95 |
+| `put --value-size 16`, thousands a second, 2 s | 250, 409 | 390, 362 |
+| `txn --client batch --clients 20000` | 435, 634 | 640, 575 |
+| `get` | 535, 987 | 984, 903 |
+| `put --value-size 65536` | 3.5, 4.9 | 4.5, 5.0 |
+
+The last four rows are too few and too short to exclude a loss of up to 11%.
+
+A plaintext TCP echo with the same connections and rate took 18.4 µs on that machine. TLS adds 3, and Raft, the WAL and apply about 5.5. So 28 µs would leave about 1 µs for
+HTTP/2, reads and watches there, which now take about 9. The seconds of 10 to 35 ms decide whether a run meets the objective: 3 in the first run and 9 in the second.
+In traced runs such a second had a collection or a pause of the disk.
