@@ -105,5 +105,5 @@ was disturbed by the hypervisor. Latencies are p50 / p99 in ms.
 The last four rows are too few and too short to exclude a loss of up to 11%.
 
 A plaintext TCP echo with the same connections and rate took 18.4 µs on that machine. TLS adds 3, and Raft, the WAL and apply about 5.5. So 28 µs would leave about 1 µs for
-HTTP/2, reads and watches there, which now take about 9. The seconds of 10 to 35 ms decide whether a run meets the objective: 3 in the first run and 9 in the second.
+HTTP/2, reads and watches there, which now take about 9. The seconds of 10 to 35 ms decide whether a run meets the objective: 3 in the first run and 11 in the second.
 In traced runs such a second had a collection or a pause of the disk.
