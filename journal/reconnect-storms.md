@@ -20,6 +20,7 @@ Smaller runs hid this: with two cores the loops have no priority, and with fewer
 
 1. **Queued creations wait in the memory of their watches.** Past 64 MiB per poller, streams used to end and start over. Flow control cannot help: a stream's four requests fit in its first window, and a paused connection would hold back its renewals.
    A queued request is smaller than its watch, so the limit is now the memory of the watches that the process could still create.
+   The first version gave that also to streams that do not read, which `TestQueuedRequestsOfFullStreamsAreBounded` caught. They keep the 64 MiB.
 2. **During a burst of handshakes the pollers have the goroutines' priority,** and there is one handshake per poller instead of one per two. A handshake thus gets half of a busy core, and all of an idle one.
 3. **The watches of a connection from that burst wait for its end,** for at most 5 s. Earlier connections and the feeds of proxies do not wait.
 

@@ -80,6 +80,8 @@ type shard struct {
 
 	// queuedRequestBytes is the sum of the streams' queuedBytes. Other shards read it.
 	queuedRequestBytes atomic.Int64
+	// blockedRequestBytes is the sum of the streams' blockedBytes.
+	blockedRequestBytes int
 	// heldBytes are kept for streams that are full. heldPages counts the references to the pages among them.
 	heldBytes     int
 	heldPages     map[*Page]int

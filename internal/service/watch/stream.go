@@ -48,6 +48,8 @@ type stream struct {
 	// requests are answered in order, because clients match created responses by order.
 	requests    queue[*request]
 	queuedBytes int
+	// blockedBytes is queuedBytes if the stream accepted no response in the last answerRequests, and otherwise 0.
+	blockedBytes int
 	// startedCount requests have passed prepareRequest.
 	startedCount int
 	// shardIndex is the index in shard.streams.
@@ -189,6 +191,7 @@ func (s *stream) removeStream() {
 	delete(owner.unidentifiedStreams, s)
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
+	s.recordBlockedBytes()
 	if t := s.getTransfer(); t != nil {
 		owner.releaseTransferPage(t.page)
 	}
@@ -354,6 +357,7 @@ func (s *stream) answerRequests() {
 		}
 	}
 	s.answerProgress()
+	s.recordBlockedBytes()
 	if shouldPause := s.queuedBytes-s.getFetchBytes() > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
 		s.isPaused = shouldPause
 		s.transport.SetReceivePaused(s.shard.flushQueue, shouldPause)
