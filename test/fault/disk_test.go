@@ -4,15 +4,14 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/bench/local"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -60,17 +59,11 @@ func (d *disk) unmountImage() {
 	cluster.WaitUntil(d.t, d.mountPath+" is unmounted", func() error { return unix.Unmount(d.mountPath, 0) })
 }
 
-// stallWrites blocks every write until resumeWrites is called. A shell that
-// waits for a pipe does the thawing, so that it also happens if the test dies.
+// stallWrites blocks every write until resumeWrites is called.
 func (d *disk) stallWrites() (resumeWrites func()) {
-	command := exec.Command("sh", "-c", `fsfreeze --freeze "$0" && echo && { read -r _; fsfreeze --unfreeze "$0"; }`, d.mountPath)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	testutil.RequireNoError(d.t, errors.Join(inputErr, outputErr, command.Start()))
-	_, err := io.ReadFull(output, make([]byte, 1))
+	thaw, err := local.FreezeFileSystem(d.mountPath)
 	testutil.RequireNoError(d.t, err)
-	resumeWrites = sync.OnceFunc(func() { testutil.RequireNoError(d.t, errors.Join(input.Close(), command.Wait())) })
+	resumeWrites = sync.OnceFunc(func() { testutil.RequireNoError(d.t, thaw()) })
 	d.t.Cleanup(resumeWrites)
 	return resumeWrites
 }

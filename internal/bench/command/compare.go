@@ -53,11 +53,21 @@ func newCompareCommand(name, description string, defaultSystems ...string) *cobr
 		Example: "  quorate-bench " + name + " --repeats 3 -- fleet --scale 0.1 + put --clients 1000",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			c.output, c.progress = command.OutOrStdout(), command.ErrOrStderr()
+			workloads, err := splitWorkloads(arguments)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(workloads, isEndurance) {
+				c.cluster.UseLoopDisks = true
+				if err := applyEnduranceDefaults(command.Flags()); err != nil {
+					return err
+				}
+			}
 			if !command.Flags().Changed("tls") {
 				c.cluster.UseTLS = c.topology.Kind != "" || c.topology.UsesAuth
 			}
 			applyTopologyDefaults(&c.topology, command.Flags(), c.cluster.UseTLS)
-			return c.runComparison(command.Context(), arguments)
+			return c.runComparison(command.Context(), workloads)
 		},
 	}
 	flags := command.Flags()
@@ -120,7 +130,7 @@ func (c *comparison) assignCores() error {
 	return nil
 }
 
-func (c *comparison) runComparison(ctx context.Context, arguments []string) error {
+func (c *comparison) runComparison(ctx context.Context, workloads [][]string) (err error) {
 	if min(c.cluster.ReplicaCount, c.repeatCount, c.processCount) < 1 {
 		return errors.New("--replicas, --repeats and --processes must be positive")
 	}
@@ -130,14 +140,15 @@ func (c *comparison) runComparison(ctx context.Context, arguments []string) erro
 	if err := c.topology.Validate(c.processCount); err != nil {
 		return err
 	}
-	workloads, err := splitWorkloads(arguments)
-	if err != nil {
-		return err
-	}
 	systems := make([]local.System, len(c.systemTexts))
 	for index, text := range c.systemTexts {
 		if systems[index], err = local.ParseSystem(text); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(workloads, isEndurance) {
+			if err := c.checkEnduranceCluster(systems[index]); err != nil {
+				return err
+			}
 		}
 	}
 	if err := c.assignCores(); err != nil {
@@ -238,8 +249,10 @@ func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, 
 	for index := range paths {
 		paths[index] = fmt.Sprintf("%s-process%d.json", pathPrefix, index)
 		defer os.Remove(paths[index])
+		defer os.Remove(getPlotPath(paths[index]))
 		arguments := slices.Concat(sharedArguments, []string{"--process-index", strconv.Itoa(index), "--json", paths[index]})
-		if index == 0 {
+		// Without process IDs, which a restart changes, process 0 measures the replicas through their metrics.
+		if index == 0 && !isEndurance(arguments) {
 			for _, pid := range replicaPIDs {
 				arguments = append(arguments, fmt.Sprint("--server-pids=", pid))
 			}
@@ -251,6 +264,13 @@ func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, 
 		command.Stderr = c.progress
 		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 		command.WaitDelay = time.Minute
+		if index == 0 && isEndurance(arguments) {
+			stopServing, err := serveFaults(groupCtx, cluster, command)
+			if err != nil {
+				return nil, err
+			}
+			defer stopServing()
+		}
 		group.Go(func() error {
 			if err := c.generatorCores.GetPart(index, c.processCount).RunWithAffinity(command.Start); err != nil {
 				return err

@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddGroup(&cobra.Group{ID: workloadGroup, Title: "Workloads:"})
 	root.AddCommand(newFleetCommand(), newQueuedLocksCommand(), newWorkQueueCommand(), newBarrierCommand())
-	root.AddCommand(newBroadcastCommand(), newBurstCommand(), newBulkCommand(), newHerdCommand())
+	root.AddCommand(newBroadcastCommand(), newBurstCommand(), newBulkCommand(), newHerdCommand(), newEnduranceCommand())
 	for _, operation := range single.Operations {
 		root.AddCommand(newSingleCommand(operation))
 	}
@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// printResult prints the summary and, if jsonPath is set, stores the result there.
+// printResult prints the summary and, if jsonPath is set, stores the result there and any plot beside it.
 func printResult(output io.Writer, result *report.Result, jsonPath string) error {
 	fmt.Fprint(output, result.FormatSummary())
 	if jsonPath != "" {
@@ -70,8 +70,17 @@ func printResult(output io.Writer, result *report.Result, jsonPath string) error
 			return err
 		}
 	}
+	if jsonPath != "" && result.Endurance != nil {
+		if err := os.WriteFile(getPlotPath(jsonPath), []byte(result.FormatPlot()), 0o644); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "  plot: %s\n", getPlotPath(jsonPath))
+	}
 	if result.GetViolationCount() > 0 {
 		return errViolation
+	}
+	if result.Endurance != nil {
+		return result.Endurance.CheckFaults()
 	}
 	return nil
 }

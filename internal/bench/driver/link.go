@@ -183,11 +183,13 @@ type Call struct {
 	shard          *Shard
 	method         Method
 	completer      Completer
+	sendTime       time.Duration
 }
 
 // Send starts call. It is never retried.
 func (l *Link) Send(call *Call, method Method, completer Completer) {
 	call.shard, call.method, call.completer = l.Shard, method, completer
+	call.sendTime = l.Shard.Now
 	l.Shard.outstandingCount++
 	if l.transport == nil {
 		l.waitingCalls = append(l.waitingCalls, call)
@@ -211,13 +213,18 @@ func (c *Call) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err e
 func (c *Call) completeCall(response []byte, err error) {
 	c.shard.outstandingCount--
 	if err != nil && (c.ExpectedReason == 0 || coordinationpb.GetFailure(err).GetReason() != c.ExpectedReason) {
-		c.shard.CountError(err)
+		c.shard.countRequestError(err, c.sendTime)
 	}
 	c.completer.CompleteCall(response, err)
 }
 
 // CountError counts err as a refusal, as a timeout, as a call that the server's stream limit kept from being sent, or as an error.
 func (s *Shard) CountError(err error) {
+	s.countRequestError(err, s.Now)
+}
+
+func (s *Shard) countRequestError(err error, sendTime time.Duration) {
+	s.recordOutcome(sendTime, true)
 	switch {
 	case err == rpc.ErrTooManyCalls: //nolint:errorlint // errors.Is compares status messages by reflection.
 		s.AddCount(report.Dropped, 1)

@@ -56,6 +56,8 @@ type Options struct {
 	// These are local processes whose CPU time and memory are measured.
 	ServerPIDs, ProxyPIDs, HostProxyPIDs []int
 	Observers                            []Observer
+	// RestartProxies is a rolling restart of the proxies that this process started. It is nil without any.
+	RestartProxies func(context.Context) error
 	// HeapReservation is made resident before the load, as far as the heap can grow during it.
 	HeapReservation memory.Reservation
 	// Progress receives setup messages and one line per second.

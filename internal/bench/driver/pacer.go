@@ -63,7 +63,7 @@ func (s *Shard) runDueWork() time.Duration {
 		case isTimer:
 			s.timers.removeFirst().timer.HandleTimer(dueTime)
 		case s.outstandingCount >= s.arrivals.maxOutstanding:
-			s.AddCount(report.Dropped, 1)
+			s.CountDrop(dueTime)
 			s.arrivals.drawNextArrival()
 		default:
 			s.arrivals.send(dueTime, s.arrivals.random)

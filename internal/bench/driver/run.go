@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/bench/procfs"
@@ -31,6 +32,10 @@ type Run struct {
 	Control *Control
 	// AllocatedBytesPerSecond is the workload's upper estimate for its load in this process. It may be 0.
 	AllocatedBytesPerSecond float64
+	// MeasurementStartTime is the end of the warm-up. It is set before the load starts.
+	MeasurementStartTime time.Duration
+	// ExtendsMeasurement continues the measurement beyond Options.Duration for as long as a workload sets it.
+	ExtendsMeasurement atomic.Bool
 	// NeedsOnlyShards means that the other threads have little work during the load, and can leave the shards' cores.
 	NeedsOnlyShards bool
 
@@ -48,6 +53,8 @@ type Run struct {
 	hostDialers []*dialer
 	dialer      *dialer
 	total       *report.Recorder
+	// unansweredCount counts the requests that outlasted the drain.
+	unansweredCount int64
 	// spare is swapped with each shard's recorder in turn.
 	spare *report.Recorder
 }
@@ -95,6 +102,7 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 		return nil, err
 	}
 	run.addLateMeasurements()
+	run.collectOutcomes()
 	if err := run.Result.SetMeasurements(run.total, &run.Findings); err != nil || !options.MergesResults {
 		return &run.Result, err
 	}
@@ -177,7 +185,11 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 		return err
 	}
 	r.collectMeasurements(report.NewRecorder())
+	r.MeasurementStartTime = clock.ReadMonotonic() + r.Options.Warmup
 	r.VisitShards(func(shard *Shard) {
+		if r.Result.Endurance != nil {
+			shard.outcomeStartTime = r.MeasurementStartTime
+		}
 		shard.IsLoading = true
 		startLoad(shard)
 	})
@@ -221,6 +233,7 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 
 	unansweredCount := r.WaitUntilZero(r.ctx, r.Options.DrainTimeout, func(shard *Shard) int { return shard.outstandingCount })
 	if unansweredCount > 0 {
+		r.unansweredCount = int64(unansweredCount)
 		r.total.Counters[report.Errors] += int64(unansweredCount)
 		r.Findings.ReportError(fmt.Errorf("%d requests were unanswered after the drain timeout", unansweredCount))
 	}
@@ -241,6 +254,9 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 		visit(recorder, interval)
 		r.Logf("%s", interval.FormatProgress((intervalEnd-previousEnd).Seconds(), outstandingCount, r.Findings.GetViolationCount()))
 		previousEnd = intervalEnd
+		if deadline == end && end > 0 && r.ExtendsMeasurement.Load() {
+			end = end.Truncate(time.Second) + time.Second
+		}
 	}
 }
 

@@ -43,6 +43,9 @@ type Shard struct {
 	lastWriteTime time.Duration
 	// sentTimes holds the scheduled times of the arrivals whose send lag is not yet recorded.
 	sentTimes []time.Duration
+	// outcomes begins at outcomeStartTime, which is 0 unless the workload counts bad seconds.
+	outcomes         report.Outcomes
+	outcomeStartTime time.Duration
 }
 
 // Timer is work that a shard runs at a scheduled time.
@@ -134,6 +137,7 @@ func (s *Shard) RecordRequest(kind report.Latency, scheduledTime time.Duration) 
 		return
 	}
 	s.recorder.Counters[report.Requests]++
+	s.recordOutcome(scheduledTime, false)
 	s.RecordLatency(kind, scheduledTime, 1)
 	if kind == report.Lock || kind == report.Renewal {
 		s.RecordLatency(report.Write, scheduledTime, 1)

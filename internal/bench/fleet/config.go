@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -14,8 +15,6 @@ import (
 
 // The population at scale 1.
 const (
-	baseHostCount    = 3000
-	workersPerHost   = 20
 	hostsPerPool     = 30
 	baseLockCount    = 8000
 	baseHotLockCount = 16
@@ -31,7 +30,6 @@ const (
 	basePoolPutRate   = 100
 	baseGlobalPutRate = 1
 	baseRecordPutRate = 500
-	baseChurnRate     = 20
 )
 
 const (
@@ -54,6 +52,9 @@ const (
 type Config struct {
 	// Scale multiplies the population, the data and the request rates.
 	Scale float64
+	// HostCount and ChurnRate, the worker starts per second, are those at scale 1.
+	HostCount, WorkersPerHost int
+	ChurnRate                 float64
 	// Rate multiplies only the request rates. Hold times and the renewal
 	// interval shrink with it. Below 1, the TTL grows with the renewal interval.
 	Rate float64
@@ -81,12 +82,15 @@ type Config struct {
 	ScenarioDelay time.Duration
 	// StallDuration is how long the streams of the stalled-streams scenario accept nothing.
 	StallDuration time.Duration
+	// InjectFaults, if not nil, runs from the start of the warm-up. ctx ends with the measurement.
+	InjectFaults func(ctx context.Context, loseHosts func(context.Context) error)
 }
 
 // NewConfig returns the standard workload at scale 1.
 func NewConfig() Config {
 	return Config{
 		Scale: 1, Rate: 1, TTL: 10 * time.Second, ExpiryTolerance: 5 * time.Second,
+		HostCount: 3000, WorkersPerHost: 20, ChurnRate: 20,
 		ReadFactor: 1, RewriteFactor: 1, ListFraction: 0.001, ListKeyCount: 20, Skew: sample.ZipfExponent,
 		ScenarioDelay: 5 * time.Second, StallDuration: 40 * time.Second,
 	}

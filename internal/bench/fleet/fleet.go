@@ -49,7 +49,7 @@ type operation struct {
 }
 
 // GetHostCount implements driver.Workload.
-func (c *Config) GetHostCount() int { return c.scaleCount(baseHostCount) }
+func (c *Config) GetHostCount() int { return c.scaleCount(c.HostCount) }
 
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
@@ -84,6 +84,9 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 		f.shards[shard.Index].startLoad()
 		if shard.Index == 0 && scenario.execute != nil {
 			scenarioGroup.Go(func() { scenarioError = f.runScenario(scenarioCtx, scenario) })
+		}
+		if shard.Index == 0 && c.InjectFaults != nil {
+			scenarioGroup.Go(func() { c.InjectFaults(scenarioCtx, f.loseHosts) })
 		}
 	})
 	cancelScenario()
@@ -123,7 +126,7 @@ func newFleet(config Config, run *driver.Run) *fleet {
 		{baseHostPutRate * load, newConfigPutSender(f.configs[hostClass])},
 		{baseRecordPutRate * load * config.RewriteFactor, (*fleetShard).sendRecordPut},
 		{basePoolPutRate * load, newConfigPutSender(f.configs[poolClass])},
-		{baseChurnRate * config.Scale, (*fleetShard).replaceWorker},
+		{config.ChurnRate * config.Scale, (*fleetShard).replaceWorker},
 		// The fan-out of a global put grows with the scale, so its rate does not.
 		{baseGlobalPutRate * config.Rate, newConfigPutSender(f.configs[globalClass])},
 	}
@@ -157,7 +160,7 @@ func (f *fleet) setUp(ctx context.Context) error {
 		return err
 	}
 	f.run.Logf("fleet of %d hosts, %d workers, %d locks and %d records; this process's share started in %.1f s",
-		f.hostCount, f.hostCount*workersPerHost, f.lockKeys.Count, f.records.Count, time.Since(startTime).Seconds())
+		f.hostCount, f.hostCount*f.WorkersPerHost, f.lockKeys.Count, f.records.Count, time.Since(startTime).Seconds())
 	return nil
 }
 

@@ -50,6 +50,8 @@ type lease struct {
 	hasUnknownRenewal bool
 	// shouldAbandon ends the renewals when those in flight are answered.
 	shouldAbandon bool
+	// isLost is set if the lease ended while its owner was renewing it.
+	isLost bool
 }
 
 type renewal struct {
@@ -117,7 +119,7 @@ func (l *lease) scheduleRenewal(dueTime time.Duration) {
 
 func (l *lease) sendRenewal(scheduledTime time.Duration) {
 	if len(l.renewals) == maxUnansweredRenewals {
-		l.shard.AddCount(report.Dropped, 1)
+		l.shard.CountDrop(scheduledTime)
 		return
 	}
 	l.renewals = append(l.renewals, renewal{scheduledTime: scheduledTime, firstSendTime: l.shard.Now, sendTime: l.shard.Now})
@@ -173,6 +175,7 @@ func (l *lease) handleEnd() {
 		}
 		return
 	}
+	l.isLost = true
 	s.AddCount(report.LeasesLost, 1)
 	description, isUnrenewed := l.explainLoss(s.fleet.leaseTTL, s.Now)
 	s.Run.Findings.ReportLeaseLoss(description, isUnrenewed)

@@ -57,7 +57,7 @@ func (s *fleetShard) sendLockAttempt(scheduledTime time.Duration, random *rand.R
 	}
 	workerIndex := s.drawWorker(random, func(w *worker) bool { return w.lease.state == leaseLive })
 	if workerIndex < 0 {
-		s.AddCount(report.Dropped, 1)
+		s.CountDrop(scheduledTime)
 		return
 	}
 	state.lease = s.workers[workerIndex].lease
@@ -161,6 +161,7 @@ func (a *lockAttempt) HandleTimer(time.Duration) {
 	lock.heldToken.CompareAndSwap(a.token, 0)
 	switch {
 	case a.lease.state != leaseLive:
+		a.countLoss()
 		a.finishAttempt()
 	case a.step == stepCleanUp:
 		key := s.GetRange(s.fleet.lockKeys, a.lockIndex, 1).Key
@@ -182,6 +183,7 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 		if !a.mayBeReleased && s.Now < a.lease.earliestExpiry {
 			s.ReportViolation(report.LockExclusion, "lock %d: token %d lost the lock while its lease was valid", a.lockIndex, a.token)
 		}
+		a.countLoss()
 		a.finishAttempt()
 		return
 	}
@@ -197,6 +199,13 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 		a.sendRelease()
 	} else {
 		a.finishAttempt()
+	}
+}
+
+// countLoss counts a lock that ended without its release, unless the workload killed its worker.
+func (a *lockAttempt) countLoss() {
+	if a.step == stepRelease && !a.mayBeReleased && (a.lease.state == leaseLive || a.lease.isLost) {
+		a.shard.AddCount(report.LocksLost, 1)
 	}
 }
 

@@ -12,7 +12,7 @@ type fleetShard struct {
 	*driver.Shard
 	fleet     *fleet
 	firstHost int
-	// workers holds workersPerHost consecutive slots for each host. A new worker takes the slot of a dead one.
+	// workers holds WorkersPerHost consecutive slots for each host. A new worker takes the slot of a dead one.
 	workers  []worker
 	registry *registry
 	// extraLeases belong to no worker. The mass-expiry scenario abandons them.
@@ -34,9 +34,10 @@ type worker struct {
 
 func newFleetShard(f *fleet, shard *driver.Shard) *fleetShard {
 	firstHost, endHost := f.run.GetShare(shard, f.hostCount)
-	s := &fleetShard{Shard: shard, fleet: f, firstHost: firstHost, workers: make([]worker, (endHost-firstHost)*workersPerHost)}
+	s := &fleetShard{Shard: shard, fleet: f, firstHost: firstHost}
+	s.workers = make([]worker, (endHost-firstHost)*f.WorkersPerHost)
 	for index := range s.workers {
-		if f.ConnectionPerWorker || index%workersPerHost == 0 {
+		if f.ConnectionPerWorker || index%f.WorkersPerHost == 0 {
 			s.workers[index].link = shard.NewLink(s.getHost(index))
 		} else {
 			s.workers[index].link = s.workers[index-1].link
@@ -47,12 +48,12 @@ func newFleetShard(f *fleet, shard *driver.Shard) *fleetShard {
 }
 
 func (s *fleetShard) getHost(workerIndex int) int {
-	return s.firstHost + workerIndex/workersPerHost
+	return s.firstHost + workerIndex/s.fleet.WorkersPerHost
 }
 
 func (s *fleetShard) startLoad() {
 	f := s.fleet
-	share := float64(len(s.workers)) / float64(f.hostCount*workersPerHost)
+	share := float64(len(s.workers)) / float64(f.hostCount*f.WorkersPerHost)
 	s.StartArrivals(f.totalRate*share, func(scheduledTime time.Duration, random *rand.Rand) {
 		remainder := random.Float64() * f.totalRate
 		for _, operation := range f.operations {

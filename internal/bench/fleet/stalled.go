@@ -39,7 +39,7 @@ func stallStreams(ctx context.Context, f *fleet) error {
 	f.visitShards(func(s *fleetShard) {
 		var link *driver.Link
 		for index := range s.getShareSize(baseStalledCount) {
-			if index%workersPerHost == 0 {
+			if index%f.WorkersPerHost == 0 {
 				link = s.NewLinkWithWindow(s.getHost(index), stalledWindowBytes)
 			}
 			w := &stalledWatcher{shard: s, wasDeleted: map[int]bool{}}

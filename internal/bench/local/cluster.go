@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
@@ -21,6 +22,8 @@ type ClusterConfig struct {
 	ServerCores Cores
 	// UseTLS enables mutual TLS on the client and peer ports.
 	UseTLS bool
+	// UseLoopDisks gives each replica a file system of its own, which can be stalled. It needs root.
+	UseLoopDisks bool
 	// UserName is as for NewWorkspace.
 	UserName string
 	// DataParent holds the replicas' data until Stop. LogPrefix starts the paths of the log files, which remain.
@@ -34,6 +37,10 @@ type Cluster struct {
 	// CADirectory is empty without TLS.
 	CADirectory   string
 	dataDirectory string
+	members       []launcher.Member
+	tlsConfig     *tls.Config
+	// mountPaths holds the mount point of each replica's loop disk, if they have any.
+	mountPaths []string
 }
 
 // StartCluster starts the replicas and waits until each is ready.
@@ -64,12 +71,20 @@ func (c *Cluster) startReplicas(ctx context.Context, config *ClusterConfig) erro
 	for index := range members {
 		name := launcher.FormatMemberName(index)
 		members[index] = launcher.Member{Name: name, ClientAddress: addresses[index], PeerAddress: addresses[count+index], DataDirectory: filepath.Join(c.dataDirectory, name)}
+		if config.UseLoopDisks {
+			mountPath := members[index].DataDirectory
+			if err := mountLoopDisk(mountPath); err != nil {
+				return err
+			}
+			c.mountPaths = append(c.mountPaths, mountPath)
+			members[index].DataDirectory = filepath.Join(mountPath, "data")
+		}
 	}
-	var tlsConfig *tls.Config
+	c.members = members
 	if config.UseTLS {
 		c.CADirectory = filepath.Join(c.Directory, "tls")
 		generator := NewCertificateGenerator(c.CADirectory)
-		tlsConfig, err = IssueClientConfig(generator, "root")
+		c.tlsConfig, err = IssueClientConfig(generator, "root")
 		for index := range members {
 			err = errors.Join(err, IssueMemberFiles(generator, &members[index], "127.0.0.1"))
 		}
@@ -79,7 +94,7 @@ func (c *Cluster) startReplicas(ctx context.Context, config *ClusterConfig) erro
 	}
 	for index, member := range members {
 		err := c.StartServer(Server{
-			Name: member.Name, LogPath: config.LogPrefix + member.Name + ".log",
+			Name: member.Name, Address: member.ClientAddress, LogPath: config.LogPrefix + member.Name + ".log",
 			CommandLine: config.System.BuildReplicaCommand(members, index), Cores: config.ServerCores.GetPart(index, count),
 		})
 		if err != nil {
@@ -89,12 +104,15 @@ func (c *Cluster) startReplicas(ctx context.Context, config *ClusterConfig) erro
 	if config.System.Kind == Echo {
 		return c.WaitUntilReady(ctx, c.Endpoints, CheckListening)
 	}
-	return c.WaitUntilReady(ctx, c.Endpoints, func(address string) error { return launcher.CheckReady(ctx, address, tlsConfig) })
+	return c.WaitUntilReady(ctx, c.Endpoints, c.newReadyCheck(ctx))
 }
 
 // Stop kills the replicas and removes their data.
 func (c *Cluster) Stop() {
 	c.Close()
+	for _, mountPath := range c.mountPaths {
+		_ = syscall.Unmount(mountPath, syscall.MNT_DETACH)
+	}
 	_ = os.RemoveAll(c.dataDirectory)
 }
 

@@ -27,6 +27,8 @@ type Workspace struct {
 	Directory string
 	// Processes is in the order of the calls of StartServer.
 	Processes []*launcher.Process
+	// servers is parallel to Processes.
+	servers []Server
 	// credential is nil if servers run as this process's user.
 	credential *syscall.Credential
 	// programCopies maps the path of a program to that of its copy.
@@ -85,6 +87,8 @@ func (w *Workspace) CopyAuthorities(caDirectory string) (certs.Generator, error)
 // Server describes a process to start.
 type Server struct {
 	Name, LogPath string
+	// Address is where it listens for clients.
+	Address string
 	// CommandLine starts with the path of the program.
 	CommandLine []string
 	Cores       Cores
@@ -92,19 +96,26 @@ type Server struct {
 
 // StartServer starts server, and does not wait until it is ready.
 func (w *Workspace) StartServer(server Server) error {
+	process, err := w.startProcess(server)
+	if process != nil {
+		w.Processes = append(w.Processes, process)
+		w.servers = append(w.servers, server)
+	}
+	return err
+}
+
+func (w *Workspace) startProcess(server Server) (process *launcher.Process, err error) {
 	path, err := w.copyProgram(server.CommandLine[0])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	command := launcher.BindToParent(exec.Command(path, server.CommandLine[1:]...))
 	command.SysProcAttr.Credential = w.credential
-	return server.Cores.RunWithAffinity(func() error {
-		process, err := launcher.StartProcess(server.Name, command, server.LogPath)
-		if err == nil {
-			w.Processes = append(w.Processes, process)
-		}
+	err = server.Cores.RunWithAffinity(func() (err error) {
+		process, err = launcher.StartProcess(server.Name, command, server.LogPath)
 		return err
 	})
+	return process, err
 }
 
 func (w *Workspace) copyProgram(path string) (string, error) {

@@ -24,6 +24,9 @@ func (r *Result) findObjectiveMisses() []string {
 	if !r.HasObjective {
 		return misses
 	}
+	if r.Endurance != nil {
+		return r.appendCountMisses(append(misses, r.Endurance.findMisses()...), LeasesLost, LocksLost)
+	}
 	for _, objective := range p99Limits {
 		distribution := r.GetLatency(objective.kind)
 		if distribution.Count == 0 {
@@ -39,7 +42,12 @@ func (r *Result) findObjectiveMisses() []string {
 	if p99 := r.GetLatency(GlobalWatch).P99; p99 > globalWatchP99Limit {
 		misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %d ms", GlobalWatch, p99, globalWatchP99Limit))
 	}
-	for _, counter := range []Counter{Errors, Refusals, Timeouts, Dropped, WatchCutoffs, LeasesLost} {
+	return r.appendCountMisses(misses, Errors, Refusals, Timeouts, Dropped, WatchCutoffs, LeasesLost)
+}
+
+// appendCountMisses appends each of counters that is not zero, and the violations.
+func (r *Result) appendCountMisses(misses []string, counters ...Counter) []string {
+	for _, counter := range counters {
 		if count := r.GetCount(counter); count > 0 {
 			misses = append(misses, fmt.Sprintf("%s %d", counter, count))
 		}

@@ -77,12 +77,15 @@ const (
 	LeasesLost
 	// LeasesUnrenewed counts those of LeasesLost whose renewal was due within the TTL, but which the generator sent later or never.
 	LeasesUnrenewed
+	// LocksLost counts the try-locks of the fleet that ended while their live worker held them.
+	LocksLost
 	counterCount
 )
 
 var counterNames = [counterCount]string{
 	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "offered", "bulk_bytes", "refusals", "timeouts", "errors",
 	"dropped", "bulk_failures", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost", "leases_unrenewed",
+	"locks_lost",
 }
 
 func (c Counter) String() string { return counterNames[c] }

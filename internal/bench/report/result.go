@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Result struct {
 	Burst *BurstSchedule `json:"burst,omitempty"`
 	// Locks is set by the workloads of package locks, which have one process.
 	Locks *LockCosts `json:"locks,omitempty"`
+	// Endurance is set by the endurance workload, whose objective replaces that for latency.
+	Endurance *Endurance `json:"endurance,omitempty"`
 
 	// The next fields derive from those above.
 	RequestsPerSecond   float64  `json:"requests_per_second"`
@@ -189,6 +192,10 @@ func MergeResults(results []*Result) (*Result, error) {
 		merged.Proxies = mergeUsages(merged.Proxies, result.Proxies)
 		merged.HostProxies = mergeUsages(merged.HostProxies, result.HostProxies)
 		merged.addTimeline(result.Timeline)
+		if result.Endurance != nil {
+			merged.Endurance = cmp.Or(merged.Endurance, &Endurance{})
+			merged.Endurance.addProcess(result.Endurance)
+		}
 	}
 	return merged, merged.SetMeasurements(recorder, findings)
 }

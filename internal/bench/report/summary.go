@@ -61,6 +61,9 @@ func (r *Result) FormatSummary() string {
 	if r.Burst != nil {
 		r.SummarizeBurst().formatLines(&text)
 	}
+	if r.Endurance != nil {
+		r.Endurance.formatLines(&text)
+	}
 	if r.Locks != nil {
 		r.formatLockCosts(&text)
 	}

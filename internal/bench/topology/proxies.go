@@ -109,7 +109,8 @@ func (d *Deployment) startProxies(ctx context.Context, program local.System, pro
 	for _, proxy := range proxies {
 		addresses = append(addresses, proxy.Address)
 		err := d.StartServer(local.Server{
-			Name: proxy.Name, LogPath: cmp.Or(d.config.OutputPrefix, d.Directory+"/") + proxy.Name + ".log",
+			Name: proxy.Name, Address: proxy.Address,
+			LogPath:     cmp.Or(d.config.OutputPrefix, d.Directory+"/") + proxy.Name + ".log",
 			CommandLine: program.BuildProxyCommand(proxy), Cores: d.config.ProxyCores,
 		})
 		if err != nil {

@@ -160,6 +160,9 @@ func (d *Deployment) prepareHosts(ctx context.Context, hostCount int) error {
 			return fmt.Errorf("start host proxies: %w", err)
 		}
 	}
+	if len(d.Processes) > 0 {
+		options.RestartProxies = func(ctx context.Context) error { return d.RestartServers(ctx, local.CheckListening) }
+	}
 	options.Observers = append(options.Observers, d.observeProxyExits)
 	if options.ProcessIndex == 0 && len(options.ServerPIDs) == 0 {
 		options.Observers = append(options.Observers, d.observeReplicaMetrics)
