@@ -95,6 +95,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
+| | [endurance](endurance.md) | Counting bad seconds, and who injects the faults |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
 | | [generator-checks](generator-checks.md) | The generator's stalls: its heap, and a checker thread that did not help |
 | | [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
