@@ -41,6 +41,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [lock-any-in-apply](lock-any-in-apply.md) | Finding a free name of a set, and its waiter, without a scan |
 | | [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
 | | [work-queue](work-queue.md) | Work queues in apply: a replicated table, and its sweep after large deletes |
+| | [queue-prefetch](queue-prefetch.md) | Shortening a job in apply: a prefetch of keys, tree paths and the head of the queue |
 | | [barriers-and-counters](barriers-and-counters.md) | Barriers and counters as keys, and the cost of counting arrivals |
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |

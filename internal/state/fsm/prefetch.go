@@ -19,6 +19,9 @@ func (m *Machine) PrefetchState() {
 	if len(commands) <= 1 {
 		return
 	}
+	if !m.queues.IsEmpty() {
+		m.prefetchQueueState()
+	}
 	var nameHashes [MaxDecodedCommands]uint64
 	keyHashes, sessionIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]uint64, 1, 1+MaxDecodedCommands)
 	writes, leaseUses := make([]*command.Decoded, 0, MaxDecodedCommands), make([]leaseUse, 0, MaxDecodedCommands)

@@ -29,6 +29,7 @@ type primitiveBuffers struct {
 	complete      wire.CompleteRequest
 	workerPut     wire.PutRequest
 	job           []byte
+	prefetch      queuePrefetch
 }
 
 func isPrimitiveKind(kind command.Kind) bool {

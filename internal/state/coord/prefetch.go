@@ -1,0 +1,42 @@
+package coord
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/platform/cacheline"
+)
+
+// PrefetchQueue starts to load count consecutive contenders of name, from the one with firstToken on.
+func (t *Table) PrefetchQueue(name []byte, firstToken int64, count int) {
+	owner := t.queues[string(name)]
+	if owner == nil {
+		return
+	}
+	start, _ := slices.BinarySearchFunc(owner.entries, firstToken, func(entry listEntry, token int64) int {
+		return cmp.Compare(entry.token, token)
+	})
+	for _, entry := range owner.entries[start:min(start+count, len(owner.entries))] {
+		cacheline.PrefetchValue(entry.contender)
+	}
+}
+
+// PrefetchLeases starts to load the first contender of each lease. A map has no prefetch, but the cache misses of
+// consecutive lookups overlap.
+func (t *Table) PrefetchLeases(burst *cacheline.Burst, leaseIDs []int64) {
+	lists := make([]*list, 0, 64)
+	for _, leaseID := range leaseIDs {
+		if contenders := t.byLease[leaseID]; contenders != nil {
+			lists = append(lists, contenders)
+			cacheline.AddValue(burst, contenders)
+		}
+	}
+	burst.Prefetch()
+	for _, contenders := range lists {
+		cacheline.AddValue(burst, &contenders.entries[0])
+	}
+	burst.Prefetch()
+	for _, contenders := range lists {
+		cacheline.PrefetchValue(contenders.entries[0].contender)
+	}
+}
