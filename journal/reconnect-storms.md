@@ -1,4 +1,4 @@
-# Reconnect storms: handshakes first, then watches
+# Saturated pollers starved the handshakes of reconnecting clients
 
 ## Problem
 
@@ -22,20 +22,30 @@ Smaller runs hid this: with two cores the loops have no priority, and with fewer
    A queued request is smaller than its watch, so the limit is now the memory of the watches that the process could still create.
    The first version gave that also to streams that do not read, which `TestQueuedRequestsOfFullStreamsAreBounded` caught. They keep the 64 MiB.
 2. **During a burst of handshakes the pollers have the goroutines' priority,** and there is one handshake per poller instead of one per two. A handshake thus gets half of a busy core, and all of an idle one.
-3. **The watches of a connection from that burst wait for its end,** for at most 5 s. Earlier connections and the feeds of proxies do not wait.
+3. **Withdrawn:** the watches of a connection from that burst waited for its end, for at most 5 s ([patch](experiments/watches-after-handshakes.patch)).
 
 ## Results
 
-Seconds from when a renewal was due, or a stream broke, until its answer. One run each.
+Seconds from when a renewal was due, or a stream broke, until its answer. One run each. Steal is the mean of the cores that the hypervisor withheld.
+Release 0.4 was not measured. With change 1, the large runs were never compared with the 64 MiB limit.
 
-| Load | Build | Renewals, p99 / max | Watches, p50 / max |
-|---|---|---|---|
-| Four busy cores, 78,000 workers, one of five replicas dies | Change 1 | 1.3 / 3.0 | 0.8 / 2.7 |
-| | All | 0.8 / 2.8 | 1.9 / 3.2 |
-| Four busy cores, 90,000 workers, the only replica restarts on two of them | None | 5.7 / 6.9 | 3.0 / 6.9 |
-| | Changes 1 and 3 | 5.8 / 7.0 | 8.8 / 11.2 |
+| Load | Changes | Steal | Leases lost | Renewals, p99 / max | Watches, p50 / max |
+|---|---|---|---|---|---|
+| 32 cores, 600,000 workers, a replica dies | 1 | 0.2 | 13,746 | 3.7 / 10.0 | 3.9 / 11.1; 30% not counted |
+| | **1 and 2** | 3.0 | 0 | 2.1 / 4.6 | 2.1 / 4.0 |
+| | 1, 2 and 3 | 8.5 | Unknown | Over 7 | The run timed out |
+| All restart, and serve after 6 s | 1 | 0.5 | 284,114 | 12.5 / 23.5 | 13.8 / 28.3 |
+| | 1, 3 and twice the handshakes | 0.3 | 219,786 | 12.3 / 16.8 | 14.5 / 25.4 |
+| 300,000 workers; all restart, and serve after 4 s | 1, 2 and 3 | 9.4 | 5,351 | 10.6 / 13.8 | 12.6 / 15.5 |
+| Four busy cores, 78,000 workers, a replica dies | 1 | | 0 | 1.3 / 3.0 | 0.8 / 2.7 |
+| | 1, 2 and 3 | | 0 | 0.8 / 2.8 | 1.9 / 3.2 |
+| Four busy cores, 90,000 workers, the only replica restarts | None | | 0 | 5.7 / 6.9 | 3.0 / 6.9 |
+| | 1 and 3 | | 0 | 5.8 / 7.0 | 8.8 / 11.2 |
 
-Change 3 gained nothing by itself, because one core for handshakes was the limit.
+Change 3 delayed the watches, and no run showed that it helps renewals: the pollers are saturated by established clients, not by new watches. Its large runs had too much steal to decide.
+
+**Both targets are still missed.** After a death, under 0.1% of the renewals passed 70% of the TTL, and the watches took 4 s instead of 3. A restart of all was not run with changes 1 and 2 alone.
+There the start alone outlasts the 4 s, and the generator is near its limit too: it used 14 of its 17 cores, and dials again whenever a starting replica ends a stream.
 
 ## Not built
 
@@ -44,5 +54,5 @@ TLS 1.3 repeats the key exchange, so resumption would save under half. etcd's Go
 
 **Deferring expiry after a restart.** The packages and etcd's client give up on their own clocks, so it would keep the lease and not the job.
 
-**Tests.** watch: `ReconnectingFleetWithinWatchLimitKeepsItsStreams`, `RequestsBeyondWatchLimitEndUnreadStreamsFirst`, `WatchesOfReconnectingClientsFollowTheirHandshakeBurst`.
-listener: `OnlyQueuedHandshakeJoinsBurstThatEndsWithQueue`. eventloop: `OnlyPollersLoseTheirPriorityWhileTheyShareCores`.
+**Tests.** watch: `ReconnectingFleetWithinWatchLimitKeepsItsStreams`, `RequestsBeyondWatchLimitEndUnreadStreamsFirst`.
+listener: `BurstLastsWhileHandshakesWait`. eventloop: `OnlyPollersLoseTheirPriorityWhileTheyShareCores`.

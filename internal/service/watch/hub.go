@@ -2,7 +2,6 @@ package watch
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -159,7 +158,6 @@ func (h *Hub) findShard(executor Executor, isPaced bool) *shard {
 		}
 	}
 	created := &shard{hub: h, limits: &h.options.Limits, executor: executor, isPaced: isPaced, oversizedPages: map[*Page]int{}}
-	created.streamsByBurst = map[context.Context][]*stream{}
 	shards = append(slices.Clone(shards), created)
 	h.shards.Store(&shards)
 	return created

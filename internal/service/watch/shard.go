@@ -2,7 +2,6 @@ package watch
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"sync"
@@ -91,8 +90,6 @@ type shard struct {
 
 	// unidentifiedStreams is nil unless identifyStreams is scheduled.
 	unidentifiedStreams map[*stream]struct{}
-	// streamsByBurst has the streams that create no watch until a burst of handshakes has ended.
-	streamsByBurst map[context.Context][]*stream
 }
 
 // postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. flushQueue may be nil.

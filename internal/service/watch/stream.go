@@ -57,7 +57,6 @@ type stream struct {
 
 	// creationCount counts the create requests since the last reservation, for which the stream waits while isRateLimited is set.
 	creationCount uint8
-	// isRateLimited is also set while the stream waits for a burst of handshakes.
 	isRateLimited bool
 
 	isPaused bool
@@ -83,10 +82,8 @@ func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
 	if s.feed != nil {
 		s.shard = h.reserveFeedShard(s.shard)
 	}
-	burst := s.getHandshakeBurst()
 	s.postTask(flushQueue, func() {
 		s.joinShard()
-		s.waitForBurst(burst)
 		s.checkAvailability()
 		s.scheduleIdentification()
 	})

@@ -31,8 +31,6 @@ const (
 	minThrottledDuration = 20 * time.Millisecond
 	idleFactor           = 2
 	maxIdleDuration      = 300 * time.Millisecond
-	// maxBurstDuration bounds how long a persistent overload delays the watches of a new connection.
-	maxBurstDuration = 5 * time.Second
 )
 
 var errHandshakeDropped = errors.New("the TLS handshake was dropped from the queue, because of overload or because its client closed the connection")
@@ -88,8 +86,6 @@ type handshake struct {
 	socket net.Conn
 	// The connection's goroutine owns these fields, except while h is a waiter.
 	hasHello, offersHTTP2, hasCore, hasReplied bool
-	// burst is the queue's burst at the latest wait of h, or nil.
-	burst context.Context
 
 	// The queue's mutex guards the remaining fields. clientDelay omits the current wait, whose waitStartTime is 0 if there is none.
 	clientDelay, waitStartTime time.Duration
@@ -170,10 +166,9 @@ func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
 		return nil, nil
 	}
 	if q.burst == nil || q.burst.Err() != nil {
-		q.burst, q.endBurst = context.WithTimeout(context.Background(), maxBurstDuration)
+		q.burst, q.endBurst = context.WithCancel(context.Background())
 		context.AfterFunc(q.burst, q.threads.SharePollerCores())
 	}
-	h.burst = q.burst
 	if h.hasReplied {
 		return &q.startedWaiters, q.startedWaiters.PushBack(h)
 	}

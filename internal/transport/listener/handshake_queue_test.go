@@ -23,24 +23,14 @@ type handshakeFixture struct {
 	server    *Server
 	address   string
 	clientTLS *tls.Config
-	// bursts receives the handshake burst of each call of burstMethod.
-	bursts chan context.Context
 }
-
-const burstMethod = "/test/Burst"
 
 // startHandshakeFixture calls handleHello with the server name of each handshake that has a core.
 func startHandshakeFixture(t *testing.T, maxPendingCount int, handleHello func(serverName string)) *handshakeFixture {
 	generator := certs.Generator{Directory: t.TempDir(), Now: time.Now(), Validity: time.Hour}
 	serverFiles := testutil.RequireResult(generator.IssueServer("server", []string{"127.0.0.1"}))(t)
 	serverTLS := testutil.RequireResult(Security{TLS: certs.Files{Certificate: serverFiles.Certificate, Key: serverFiles.Key}}.BuildTLSConfig(slog.Default()))(t)
-	router := rpc.NewRouter()
-	bursts := make(chan context.Context, 1)
-	router.HandleUnary(burstMethod, func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
-		bursts <- call.(rpc.BurstMember).GetHandshakeBurst()
-		call.Reply(flushQueue, nil)
-	})
-	server := NewServer(router, Options{
+	server := NewServer(rpc.NewRouter(), Options{
 		ServerOptions:    rpc.ServerOptions{Pollers: reactortest.StartGroup(t)},
 		HandshakeTimeout: 2 * testutil.Timeout,
 		TLSConfig: &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -52,8 +42,7 @@ func startHandshakeFixture(t *testing.T, maxPendingCount int, handleHello func(s
 	socket := testutil.RequireResult(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
 	go func() { _ = server.Serve(socket) }()
 	t.Cleanup(func() { server.Drain(0) })
-	clientTLS := &tls.Config{InsecureSkipVerify: true} //nolint:gosec // The server names only label the handshakes.
-	return &handshakeFixture{server, socket.Addr().String(), clientTLS, bursts}
+	return &handshakeFixture{server, socket.Addr().String(), &tls.Config{InsecureSkipVerify: true}} //nolint:gosec // The server names only label the handshakes.
 }
 
 func (f *handshakeFixture) runHandshake(ctx context.Context, serverName string, protocols ...string) error {

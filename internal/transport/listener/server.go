@@ -186,7 +186,6 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 		isGRPCOnly = s.options.HTTPHandler == nil
 	}
 	pending.stopWaiting()
-	conn.HandshakeBurst = pending.burst
 	certificate := rpc.DescribeCertificate(conn.TLSState)
 	switch {
 	case err != nil:

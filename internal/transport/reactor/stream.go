@@ -19,9 +19,7 @@ type Conn struct {
 	net.Conn
 	// TLSState is nil without TLS.
 	TLSState *tls.ConnectionState
-	// HandshakeBurst is nil, or ends when the server has finished the handshakes that waited beside this one.
-	HandshakeBurst context.Context
-	session        *tlsSession
+	session  *tlsSession
 }
 
 // StartTLS runs the handshake of newConn, which is tls.Server or tls.Client.

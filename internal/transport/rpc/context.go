@@ -61,8 +61,6 @@ type Peer struct {
 	remoteHost    string
 	// processID is the result of GetProcessID.
 	processID int32
-	// handshakeBurst is the result of GetHandshakeBurst.
-	handshakeBurst context.Context
 }
 
 // NewPeer describes a new connection. Both arguments may be nil.

@@ -12,7 +12,6 @@ import (
 func DescribeConnection(conn *reactor.Conn) Peer {
 	described := NewPeer(conn.RemoteAddr(), conn.TLSState)
 	described.processID = readPeerProcessID(conn.Conn)
-	described.handshakeBurst = conn.HandshakeBurst
 	return described
 }
 
