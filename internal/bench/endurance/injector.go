@@ -1,6 +1,7 @@
 package endurance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,7 +65,7 @@ func NewParentInjector(socket *os.File) Injector {
 		}
 		var errorText string
 		if err := decoder.Decode(&errorText); err != nil || errorText == "" {
-			return errors.Join(ctx.Err(), err)
+			return cmp.Or(ctx.Err(), err)
 		}
 		return errors.New(errorText)
 	}
