@@ -3,6 +3,22 @@
 [proxy-speed.sh](experiments/proxy-speed.sh) runs the rows on 32 cores. The figures for six cores use the same workloads, with one replica for puts and for the deployed fleet,
 on a machine whose other cores were busy. Latencies are in ms, as p50 / p99.
 
+## On 32 cores
+
+Three alternating runs of `1a5c2a9d` and `15190a61`, which also has that day's changes to the replicas. Puts ran for 3 s and the fleet for 12 s. The first run of the former had 4 cores of steal in its fleet, and all others at most 0.4. **Every target is missed.**
+
+| Row | `1a5c2a9d` | `15190a61` | Target |
+|---|---|---|---|
+| Puts of 16 B, aggregated, thousands a second | 64, 79, 85 | 154, 177, 195 | 230 |
+| The same, deployed | 165, 165, 178 | 171, 147, 184 | 240 |
+| Deployed fleet at scale 0.1: read p99 | 130, 60, 31 | 22, 26, 19 | 5 |
+| Its worst second | 283, 97, 51 | 35, 77, 28 | |
+| µs per request in a rack proxy | 63, 73, 72 | 76, 76, 77 | 40 |
+| The same in a host proxy | 254, 256, 248 | 235, 231, 212 | 160 |
+| A rack proxy runs + waits for a core, % | 76 + 24, 84 + 18, 79 + 21 | 88 + 13, 88 + 13, 88 + 10 | |
+
+The rack proxies are saturated in both builds, so their time per request shows only how much of a core they got.
+
 ## Each change
 
 Three alternating runs on six cores. Reads are aggregated, at rate 3 behind a round trip of 2.8 ms, with `--cores 2`. Puts have 16 B, through one rack proxy with one core.
