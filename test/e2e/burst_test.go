@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -20,11 +22,13 @@ func runBurst(
 	call func(ctx context.Context, kv pb.KVClient, index int) error,
 ) {
 	t.Helper()
+	// A proxy lets a call without a deadline wait for only 5 s, which would make the result depend on the machine's speed.
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
 	var group errgroup.Group
 	for index := range callCount {
 		kv := pb.NewKVClient(clients[index%len(clients)].ActiveConnection())
-		// A deadline would make the result depend on the machine's speed.
-		group.Go(func() error { return call(t.Context(), kv, index) })
+		group.Go(func() error { return call(ctx, kv, index) })
 	}
 	testutil.RequireNoError(t, group.Wait())
 }
@@ -45,6 +49,9 @@ func forEachTier(t *testing.T, memoryLimit string, run func(*testing.T, []*clien
 }
 
 func TestBurstOfLargePutsIsAccepted(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("an instrumented proxy takes seconds to receive the burst, which is then a lasting excess")
+	}
 	t.Parallel()
 	forEachTier(t, "4GiB", func(t *testing.T, clients []*clientv3.Client) {
 		for _, burst := range []struct{ clientCount, putCount, valueBytes int }{

@@ -23,9 +23,10 @@ func TestErrorOfAppliedWriteResemblesNoRefusal(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=256MiB"}})
 	client, ctx := c.NewClient(), newContext(t)
 	putLargeValues(t, c.Replicas[0].ClientAddress, 10)
-	put := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 16<<10), PrevKv: true}
+	put := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, largeValueBytes), PrevKv: true}
 	conn := dialWithSmallWindow(t, c.Replicas[0].ClientAddress)
 	// Each unread list takes more of the connection's share of the output budget, until a put's response has no room.
+	// A list that lacks memory takes none, so that response is as large as a part of a list.
 	for putCount := int64(1); putCount < 200; putCount++ {
 		_, err := pb.NewKVClient(conn).Put(ctx, put)
 		if version := testutil.RequireResult(client.Get(ctx, "key"))(t).Kvs[0].Version; version != putCount {
