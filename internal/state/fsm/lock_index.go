@@ -168,6 +168,11 @@ func (m *Machine) forgetContender(contender *coord.Contender) {
 // recordDeletion precedes the deletion of record, which may be absent, by anything but its lease's own Release.
 func (m *Machine) recordDeletion(record *kv.KeyValue) {
 	m.forgetItem(record.Key)
+	m.recordDeletionInLocks(record)
+}
+
+// recordDeletionInLocks is recordDeletion for a key that has no entry in Machine.queues as an item.
+func (m *Machine) recordDeletionInLocks(record *kv.KeyValue) {
 	if record.Lease != 0 {
 		m.touchIfProtected(record.Key)
 	}

@@ -281,7 +281,10 @@ func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Ent
 	if name, entry := m.queues.FindItem(claim.GetItemKey()); entry != nil {
 		m.queues.Remove(name, entry)
 	}
-	m.deleteKey(transaction, claim.GetItemKey())
+	// deleteKey would search for the removed entry among all ready items, which is a cache miss in a long queue.
+	record, _ := transaction.Get(claim.GetItemKey())
+	m.recordDeletionInLocks(&record)
+	m.deleteForgottenKey(transaction, claim.GetItemKey())
 	if contender, _ := m.findContender(worker.Key); contender != nil {
 		m.deleteReleased(transaction, contender)
 	}
