@@ -93,5 +93,5 @@ No function has a tenth of it. A job makes five writes to the store, and most of
 | Item IDs start with the time, so their keys are neighbors | | 2.33, 2.32 |
 | Both | 2.45, 2.73 | 2.20, 2.01 |
 
-Together they gain about 15%, and neither alone more than the noise. The target needs about 30%, so neither is kept.
+Together they gain about 15%, and neither alone more than the noise. The target needs about 30%, so neither is kept. A wider prefetch came later: [queue-prefetch.md](queue-prefetch.md).
 What is left to try changes the contract: `claim_next` deletes the worker's key and creates it again, with a new contender and two events. Keeping that key would save one write and both changes of the contender index.

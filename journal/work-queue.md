@@ -35,7 +35,7 @@ The machine had a load of 15 to 25 on 32 cores from other builds, and a put of o
 | 60,000 workers | 13.7-16.6 |
 
 So 50,000 jobs a second take up to 83% of the apply loop here. A profile of all four has 22% in the store's puts, most of it the insertion of random keys, and about 15% in the table.
-These commands are decoded in apply and not prefetched, which is the next step if the loop is the limit.
+These commands were not prefetched then. [queue-prefetch.md](queue-prefetch.md) adds that, also to the benchmark.
 
 With 1,000,000 items (`BenchmarkManyItems`, one run each): 286 bytes per item with its key and event, a capture 0.06 ms, a delete of all 0.28 ms and of half 0.15 ms,
 the first `Claim` behind the deleted half 2.2 ms, a step of the sweep 1.1 ms, and encoding and restoring a snapshot 2.0-2.1 s, of which the table takes about 1.5.
