@@ -27,7 +27,7 @@ A snapshot now restores the sessions after the store. Otherwise a number would l
 
 ## More simulated calls are late
 
-The simulator allows a call 3 s. Before this change, 2 of the seeds 0 to 1,499 exceeded that. With it, about one in 200 does, by up to 0.4 s, and **that is not fixed**. No run had a wrong answer.
+The simulator allows a call 3 s. Before this change, 2 of the seeds 0 to 1,499 exceeded that. With a wait of 20 ms, about one in 200 did. [The final code](#the-rate-in-3000-seeds) has 7 in 3,000, and **that is not fixed**. No run had a wrong answer.
 The late reads are in bursts of large reads on a link that loses 3% of its frames. Each is a call of its own, and a worker has 48 at a time, in a window that takes the retransmissions for a queue. The late puts are those of [the known issue](proxy-simulation.md#the-remaining-late-calls).
 Reads that are sent at once make more frames than reads that are released together, which is the probable reason for the difference. In 500 seeds the mean of each seed's worst latency was 435 ms for both builds, and 2 against 5 seeds were above 2 s.
 
@@ -44,5 +44,34 @@ Reads that are sent at once make more frames than reads that are released togeth
 
 Any change of timing gives each seed another schedule. 30 ms was chosen over 20 and 40 because the suite's seeds pass with it, and nothing shows that it is better.
 
-**Tests.** `TestRandomSeedsWithSeveralKeys` gives each simulated host four keys, ranges, and replicas of 0.4. It catches four deliberate bugs (`go run ./test/mutation -run 'dependent read'`), and `TestReadWaitsForWriteOnlyIfItHasTheSameKey` a fifth in the real replica.
+### The rate in 3,000 seeds
+
+The choice of 30 ms made the suite's seeds useless as evidence, so `TestRandomSeeds` ran seeds 0 to 2,999, 100 at a time, because it skips the rest after ten failures. Each commit ran its own simulator.
+
+| Code | Late seeds of 0 to 1,499 | Of 1,500 to 2,999 | First late call | Worst latency |
+|---|---|---|---|---|
+| Release 0.4 (`1a5c2a9d`) | 822, 932, 1242 | 1843, 2002, 2077 | 2 reads, 4 puts | 5.5 s, a put in 2077. Of a read, 3.9 s |
+| `5c42db91` | None | 1734, 1819, 1985, 2410, 2515, 2536, 2954 | 7 reads | 4.5 s, a range in 1819 |
+
+6 against 7 shows no difference in the rate, and is too few to exclude a factor of two. Late reads may have become more frequent, and late puts rarer.
+The first 1,500 seeds alone would have suggested a fix. The checker stops at the first late call, which understates the delay: the worst latencies are from runs in which it only printed each one, up to 924 per seed.
+
+All seven seeds have bursts of reads, four with 3% loss and three with 50 ms of delay. A trace of one late call in each shows that the separate reads' window is not the only cause:
+
+| Seeds | Longest wait |
+|---|---|
+| 1734, 2954 | 2.1 and 2.5 s for one of the worker's 48 slots |
+| 1819 | Up to 1.2 s for the batch and a slot, then 1.1 s in the separate reads' window |
+| 1985, 2410, 2536 | 1.9 to 3.0 s in the window of the batched reads |
+| 2515 | 3.7 s, of a lease query for the earlier writes |
+
+One attempt was not kept: reads that are predicted to be large try the batch while calls wait for a slot. All seven seeds failed exactly as before.
+They are in `TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`. Its former seeds, 4100451 and 4100854, pass with the new schedules, although nothing addressed their cause.
+
+Seed 1723 fails for another reason (`TestKnownIssueSaturatedRackProxiesLoseLargeWriteResponse`). The fetch of a put's response failed with a saturated rack proxy, and by then later outcomes had displaced that of the put.
+The error says that the put was applied. The limit is documented, but the checker [no longer allows for it](proxy-simulation.md#the-remaining-late-calls). No seed of 0.4's 3,000 shows it.
+
+## Tests
+
+`TestRandomSeedsWithSeveralKeys` gives each simulated host four keys, ranges, and replicas of 0.4. It catches four deliberate bugs (`go run ./test/mutation -run 'dependent read'`), and `TestReadWaitsForWriteOnlyIfItHasTheSameKey` a fifth in the real replica.
 `TestReadConflictsOnlyWithWritesThatCanChangeIt` has the table of conflicts.
