@@ -57,6 +57,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [idle-cost](idle-cost.md) | The wake-ups of an idle replica, and parking its loops |
 | | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
 | | [release-comparison](release-comparison.md) | What is faster and slower than in the earlier releases |
+| | [comparison-with-0.4](comparison-with-0.4.md) | What the executor, the proxy's order and the queues gain together |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [flow-control](flow-control.md) | Not sending the excess: who sizes a window, and how a queue differs from a slow path |
 | | [direct-clients](direct-clients.md) | Leases without a host proxy, under a CPU quota or on a full link |
