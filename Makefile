@@ -74,7 +74,7 @@ test-fuzz:
 
 # `make test` runs the tests that are omitted here. SEQUENTIAL_TESTS drive the store or a model from one goroutine, and take minutes under
 # the race detector. It also cannot meet the request rates or memory limits of test/watch, test/isolation and the skipped bench tests.
-SEQUENTIAL_TESTS := TestSharesAndGroupsAgreeWithReferenceAndAmongReplicas|TestRandomQueueLogsMatchTheReference|TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel|TestPrefetchChangesNoResult|TestOverloadKeepsGoodputAndEnds|TestOverloadOfIrregularBottleneck|TestSmallLeaseExpiresBeforeBacklogOfLargeLeases|TestQuotaUseIsExactAndIndependentOfLocalTiming
+SEQUENTIAL_TESTS := KeepInvariantsUnderOverlappingNamesAndWrites|TestLocksAgreeWithReferenceAndAmongReplicas|TestHashesDoNotDependOnSnapshotsOrProgressOfDeletions|TestMassExpiryDoesNotDelayShortLease|TestSharesAndGroupsAgreeWithReferenceAndAmongReplicas|TestRandomQueueLogsMatchTheReference|TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel|TestPrefetchChangesNoResult|TestOverloadKeepsGoodputAndEnds|TestOverloadOfIrregularBottleneck|TestSmallLeaseExpiresBeforeBacklogOfLargeLeases|TestQuotaUseIsExactAndIndependentOfLocalTiming
 # Each of these tests starts a cluster whose processes use several cores. Instrumented, one bcrypt hash takes about a second.
 PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -p 1 -parallel $$(($$(nproc) / 4 + 1)) -timeout 30m
 test-race: bin/etcd bin/etcdctl
