@@ -79,6 +79,7 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 	defer run.goroutines.Wait()
 	defer cancel()
 	run.Result.Workload, run.Result.Topology = name, options.Topology
+	run.Result.ProcessIndex = options.ProcessIndex
 	if err := run.total.AddDistribution(report.IdleEcho, options.IdleEcho); err != nil {
 		return nil, err
 	}
@@ -199,6 +200,7 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 	}
 
 	r.writeGaps.longestGap.value.Store(0)
+	r.Result.StartTime = time.Now()
 	startStealSeconds := procfs.ReadStealSeconds()
 	generator := procfs.StartMeter([]int{os.Getpid()})
 	servers, proxies, hostProxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs), procfs.StartMeter(r.Options.HostProxyPIDs)

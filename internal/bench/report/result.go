@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
@@ -19,6 +20,11 @@ type Result struct {
 	// Arguments is the command line of the first process.
 	Arguments       []string `json:"arguments,omitempty"`
 	DurationSeconds float64  `json:"duration_seconds"`
+	// StartTime is the wall time at which the measurement began; after a merge, in the first process.
+	StartTime    time.Time `json:"start_time"`
+	ProcessIndex int       `json:"process_index"`
+	// Processes is set by a merge.
+	Processes []ProcessLatencies `json:"processes,omitempty"`
 
 	Counters    map[string]int64         `json:"counters"`
 	Latencies   map[string]*Distribution `json:"latencies"`
@@ -169,7 +175,7 @@ func MergeResults(results []*Result) (*Result, error) {
 	merged := &Result{
 		Workload: first.Workload, Topology: first.Topology, Arguments: first.Arguments,
 		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds,
-		Burst: first.Burst, Locks: first.Locks,
+		StartTime: first.StartTime, Burst: first.Burst, Locks: first.Locks,
 	}
 	recorder := NewRecorder()
 	findings := &Findings{violations: map[Violation]int64{}, errorCounts: map[string]int64{}}
@@ -191,6 +197,7 @@ func MergeResults(results []*Result) (*Result, error) {
 		merged.Servers = mergeUsages(merged.Servers, result.Servers)
 		merged.Proxies = mergeUsages(merged.Proxies, result.Proxies)
 		merged.HostProxies = mergeUsages(merged.HostProxies, result.HostProxies)
+		merged.Processes = append(merged.Processes, result.listProcesses()...)
 		merged.addTimeline(result.Timeline)
 		if result.Endurance != nil {
 			merged.Endurance = cmp.Or(merged.Endurance, &Endurance{})

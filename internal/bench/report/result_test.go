@@ -75,3 +75,23 @@ func TestObjectiveAllowsThreeIdleEchoes(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeNamesSlowestProcess(t *testing.T) {
+	var results []*Result
+	for index, latency := range []time.Duration{100, 900, 200} {
+		results = append(results, buildResult(t, latency*time.Microsecond, 10, &Findings{}))
+		results[index].ProcessIndex = index
+	}
+	partial, err := MergeResults(results[:2])
+	if err != nil {
+		t.Fatal(err)
+	}
+	merged, err := MergeResults([]*Result{partial, results[2]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const expected = "read p99 by process: median 0.2, 90% 0.2, slowest 0.9 (process 1,"
+	if summary := merged.FormatSummary(); !strings.Contains(summary, expected) {
+		t.Fatalf("the summary lacks %q:\n%s", expected, summary)
+	}
+}

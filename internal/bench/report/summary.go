@@ -58,6 +58,7 @@ func (r *Result) FormatSummary() string {
 		fmt.Fprintf(&text, " %s %d,", name, r.Counters[name])
 	}
 	fmt.Fprintf(&text, " longest write gap %.0f ms\n", r.WriteGapMilliseconds)
+	r.formatProcessTail(&text)
 	if r.Burst != nil {
 		r.SummarizeBurst().formatLines(&text)
 	}
