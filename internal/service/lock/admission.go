@@ -44,7 +44,8 @@ var (
 	continuationClass = requestClass{isUrgent: true}
 )
 
-// requestLimiter bounds the requests that the calls with a goroutine have in progress. A call that waits for a lock has none.
+// requestLimiter bounds the requests in progress: a replica's Joins, and those of the calls with a goroutine.
+// A call that waits for a lock has none.
 // Free slots go to the waiting connections in rotation.
 //
 // A backlog alone is no overload, because many waiters may arrive at once. It becomes one when slotCount of its calls have timed out.
@@ -108,6 +109,22 @@ func (l *requestLimiter) ShouldRefuseCall(connectionID uint64) bool {
 	return isRefused
 }
 
+// tryAcquireSlot takes a slot if one is free.
+func (l *requestLimiter) tryAcquireSlot() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tryAcquireSlotLocked()
+}
+
+func (l *requestLimiter) tryAcquireSlotLocked() bool {
+	if l.freeSlotCount <= l.countDisabledSlots() {
+		return false
+	}
+	l.freeSlotCount--
+	l.timeoutCount = 0
+	return true
+}
+
 // acquireSlot waits for a slot. A refusable request waits for at most a third of its remaining time, which leaves the rest for its execution.
 func (l *requestLimiter) acquireSlot(ctx context.Context, class requestClass) error {
 	connectionID := rpc.GetCallInfo(ctx).GetConnectionID()
@@ -115,8 +132,7 @@ func (l *requestLimiter) acquireSlot(ctx context.Context, class requestClass) er
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	l.mutex.Lock()
-	if l.freeSlotCount > l.countDisabledSlots() {
-		l.freeSlotCount, l.timeoutCount = l.freeSlotCount-1, 0
+	if l.tryAcquireSlotLocked() {
 		l.mutex.Unlock()
 		return nil
 	}

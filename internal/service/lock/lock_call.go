@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -35,6 +36,8 @@ type lockCall struct {
 	request lockcallpb.JoinRequest
 	// joinHeader is that of the Join that wrote the key.
 	joinHeader *etcdserverpb.ResponseHeader
+	// holdsSlot is true from admitJoin until a Join has failed or written the key.
+	holdsSlot bool
 }
 
 func (s *Service) handleLock(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
@@ -76,7 +79,45 @@ func (s *Service) startLockCall(flushQueue *rpc.FlushQueue, call rpc.Call, c *lo
 	}
 	c.request.ProcessSecret = s.process.secret[:]
 	c.request.MemberId = s.memberID
-	c.sendJoin(flushQueue)
+	c.admitJoin(flushQueue)
+}
+
+// admitJoin sends the first Join. In a replica it needs a slot, or else a burst would queue so many Joins that the
+// lease renewals behind them expire (journal/lock-burst.md). A proxy's write window bounds its own.
+func (c *lockCall) admitJoin(flushQueue *rpc.FlushQueue) {
+	isProxy := c.service.memberID == 0
+	if c.holdsSlot = !isProxy && c.service.conn.limiter.tryAcquireSlot(); c.holdsSlot || isProxy {
+		c.sendJoin(flushQueue)
+		return
+	}
+	timeout, hasDeadline := rpc.GetRemainingTime(c.call)
+	if !hasDeadline {
+		timeout = math.MaxInt64
+	}
+	go c.waitForSlot(timeout)
+}
+
+// waitForSlot continues admitJoin. timeout is the time until the call's deadline.
+func (c *lockCall) waitForSlot(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(rpc.WithCallInfo(context.Background(), c.info), timeout)
+	defer cancel()
+	err := c.service.conn.limiter.acquireSlot(ctx, newCallClass)
+	c.holdsSlot = err == nil
+	c.executor.Post(rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) {
+		if err != nil {
+			c.failUnjoinedCall(flushQueue, err)
+		} else {
+			c.repeatJoin(flushQueue, 0)
+		}
+	}))
+}
+
+// releaseSlot frees the slot of admitJoin, if c holds it. err is the Join's error.
+func (c *lockCall) releaseSlot(err error) {
+	if c.holdsSlot {
+		c.holdsSlot = false
+		c.service.conn.finishRequest(err)
+	}
 }
 
 // joinWrite is the innerWrite of a Join.
@@ -101,6 +142,7 @@ func (c *lockCall) handleJoinResponse(flushQueue *rpc.FlushQueue, message []byte
 	}
 	switch {
 	case err != nil:
+		c.releaseSlot(err)
 		c.handleJoinError(flushQueue, err)
 		return
 	case response.Token == 0:
@@ -108,6 +150,7 @@ func (c *lockCall) handleJoinResponse(flushQueue *rpc.FlushQueue, message []byte
 		c.repeatJoin(flushQueue, 0)
 		return
 	}
+	c.releaseSlot(nil)
 	c.request.Value = nil
 	c.joinHeader = &etcdserverpb.ResponseHeader{
 		ClusterId: response.Header.GetClusterId(),
@@ -141,7 +184,7 @@ func (c *lockCall) handleJoinError(flushQueue *rpc.FlushQueue, err error) {
 	}
 }
 
-// repeatJoin follows a Join that has written no key.
+// repeatJoin follows a Join that has written no key, or the wait for a slot.
 func (c *lockCall) repeatJoin(flushQueue *rpc.FlushQueue, delay time.Duration) {
 	c.mutex.Lock()
 	err := c.err
@@ -162,6 +205,7 @@ func (c *lockCall) repeatJoin(flushQueue *rpc.FlushQueue, delay time.Duration) {
 }
 
 func (c *lockCall) failUnjoinedCall(flushQueue *rpc.FlushQueue, err error) {
+	c.releaseSlot(context.Canceled)
 	c.releaseResources(flushQueue, false)
 	c.call.Fail(flushQueue, err)
 	c.service.finishCall(c.waiter)
