@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"quorate/internal/bench/endurance"
 	"quorate/internal/bench/report"
+	"quorate/internal/platform/clock"
 	"quorate/test/cluster"
 )
 
@@ -54,5 +56,25 @@ func TestEnduranceCountsSlowRequestsAndStopsAtFailedFault(t *testing.T) {
 	}
 	if len(result.Endurance.Faults) != 1 || result.Endurance.CheckFaults() == nil {
 		t.Errorf("the faults are %+v, expected only one, which failed", result.Endurance.Faults)
+	}
+}
+
+func TestProxyShutdownFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	stopped, remaining := c.StartProxy(), c.StartProxy()
+	workload := newSmallFleet()
+	// A long TTL keeps a busy machine from ending leases.
+	workload.TTL = time.Minute
+	workload.InjectFaults = func(ctx context.Context, _ func(context.Context) error) {
+		clock.SleepUnlessDone(ctx, 200*time.Millisecond)
+		stopped.SendSignal(syscall.SIGTERM)
+	}
+	result := runWorkload(t, newOptions(stopped.ClientAddress, remaining.ClientAddress), workload)
+	if hasFailure(result) {
+		t.Errorf("expected no failure:\n%s", result.FormatSummary())
+	}
+	if exitCode := stopped.WaitForExit(); exitCode != 0 {
+		t.Errorf("exit code is %d, expected 0", exitCode)
 	}
 }

@@ -161,6 +161,9 @@ func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 
 // CheckReady returns nil if a read barrier succeeds on a replica, a lent identity is usable, and the revocations are current.
 func (p *Proxy) CheckReady(ctx context.Context) error {
+	if p.isDraining.Load() {
+		return rpc.ErrShuttingDown
+	}
 	if _, err := p.callControlLink(ctx, barrierProbeMethod, nil); err != nil {
 		return err
 	}

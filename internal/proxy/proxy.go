@@ -103,6 +103,8 @@ type Proxy struct {
 	localConn grpc.ClientConnInterface
 	// successorCount is positive while the listeners are offered or closed. A proxy whose socket file was deleted and created again keeps its clients.
 	successorCount atomic.Int32
+	// isDraining is set while a terminating proxy moves its clients to other proxies.
+	isDraining atomic.Bool
 
 	dedicatedCalls, renewalCalls  callLimit
 	separateCalls, relays         *streamSlots

@@ -22,6 +22,13 @@ import (
 // heapLimitPercent of the memory limit leaves room for socket buffers.
 const heapLimitPercent = 80
 
+// A terminating proxy moves 2,000 streams a second to the other proxies, and all within maxDrainDuration. Its listener
+// stays open meanwhile, for the clients that have no other (journal/endurance.md).
+const (
+	drainStreamInterval = 500 * time.Microsecond
+	maxDrainDuration    = 15 * time.Second
+)
+
 // Config holds the flags of `quorate proxy`, which docs/proxy.md describes.
 type Config struct {
 	Options
@@ -128,10 +135,22 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 			}
 		}()
 	}
+	drainCtx, stopDrain := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopDrain()
+	stopWaiting := context.AfterFunc(ctx, func() {
+		defer stopDrain()
+		// The clients of a Unix socket have no other proxy.
+		if listener.GetSocketPath(config.Listen) == "" {
+			p.isDraining.Store(true)
+			server.GetRPCServer().DrainConnections(drainCtx, drainStreamInterval, maxDrainDuration)
+		}
+	})
 	select {
 	case successor := <-successors:
+		stopWaiting()
+		stopDrain()
 		p.handOver(ctx, server, successor, config.LingerDuration)
-	case <-ctx.Done():
+	case <-drainCtx.Done():
 	}
 	p.successorCount.Add(1)
 	p.locks.BeginDrain()

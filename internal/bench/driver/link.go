@@ -21,6 +21,8 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// closeDelay lets the calls on a replaced connection finish.
 	closeDelay = time.Second
+	// drainedCloseDelay replaces it after a GOAWAY, because the server then finishes the calls and closes the connection.
+	drainedCloseDelay = 10 * time.Second
 )
 
 // Link is one client's connection. When that fails, or its endpoint freezes,
@@ -35,8 +37,10 @@ type Link struct {
 	waitingCalls       []*Call
 	streams            []*Stream
 	// replaceRequests holds at most one request to replace the connection.
-	replaceRequests   chan struct{}
-	stop              context.CancelFunc
+	replaceRequests chan struct{}
+	stop            context.CancelFunc
+	// hasEnded is set when a closed link has failed its waiting calls.
+	hasEnded          bool
 	streamWindowBytes int
 }
 
@@ -110,6 +114,7 @@ func (l *Link) maintainConnection(ctx context.Context, dialer *dialer, hostIndex
 		}
 	}
 	l.Shard.RunFunction(func() {
+		l.hasEnded = true
 		for _, call := range l.takeWaitingCalls() {
 			call.completeCall(nil, errLinkClosed)
 		}
@@ -121,11 +126,11 @@ var errLinkClosed = errors.New("link closed before it connected")
 func (l *Link) useConnection(ctx context.Context, connection transport, target *endpoint) {
 	l.Shard.RunFunction(func() {
 		l.transport = connection
+		for _, call := range l.takeWaitingCalls() {
+			l.sendOrQueueCall(call)
+		}
 		for _, stream := range l.streams {
 			stream.openAttempt()
-		}
-		for _, call := range l.takeWaitingCalls() {
-			connection.sendCall(l.Shard.flushQueue, call.method, call.Request, call)
 		}
 	})
 	select {
@@ -144,10 +149,23 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 		}
 	})
 	run := l.Shard.Run
+	delay := closeDelay
+	if isDone(connection) {
+		delay = drainedCloseDelay
+	}
 	run.goroutines.Go(func() {
-		clock.SleepUnlessDone(run.ctx, closeDelay)
+		clock.SleepUnlessDone(run.ctx, delay)
 		connection.closeConnection()
 	})
+}
+
+func isDone(connection transport) bool {
+	select {
+	case <-connection.getDone():
+		return true
+	default:
+		return false
+	}
 }
 
 func (l *Link) detachTransport() {
@@ -180,33 +198,57 @@ type Call struct {
 	Request []byte
 	// ExpectedReason, if set, is a failure that belongs to the protocol, and so is not counted.
 	ExpectedReason coordinationpb.Failure_Reason
+	link           *Link
 	shard          *Shard
-	method         Method
-	completer      Completer
-	sendTime       time.Duration
+	// transport is the connection on which the call was last sent.
+	transport transport
+	method    Method
+	completer Completer
+	sendTime  time.Duration
 }
 
-// Send starts call. It is never retried.
+// Send starts call. It is sent again only if a draining server did not process it, as gRPC's libraries do.
 func (l *Link) Send(call *Call, method Method, completer Completer) {
 	call.shard, call.method, call.completer = l.Shard, method, completer
+	call.link = l
 	call.sendTime = l.Shard.Now
 	l.Shard.outstandingCount++
+	if l.transport != nil && l.Shard.Now < l.reservationEndTime {
+		l.Shard.ScheduleTimer(l.Shard.Now, TimerFunc(func(time.Duration) { call.completeCall(nil, rpc.ErrTooManyCalls) }))
+		return
+	}
+	l.sendOrQueueCall(call)
+}
+
+func (l *Link) sendOrQueueCall(call *Call) {
 	if l.transport == nil {
 		l.waitingCalls = append(l.waitingCalls, call)
 		return
 	}
-	if l.Shard.Now < l.reservationEndTime {
-		l.Shard.ScheduleTimer(l.Shard.Now, TimerFunc(func(time.Duration) { call.completeCall(nil, rpc.ErrTooManyCalls) }))
-		return
+	call.transport = l.transport
+	l.transport.sendCall(l.Shard.flushQueue, call.method, call.Request, call)
+}
+
+// tryResendCall moves call to the next connection if err means that its own had ended without processing it.
+func (l *Link) tryResendCall(call *Call, err error) (isResent bool) {
+	//nolint:errorlint // errors.Is compares status messages by reflection.
+	if err != rpc.ErrNotProcessed || l.hasEnded || !isDone(call.transport) {
+		return false
 	}
-	l.transport.sendCall(l.Shard.flushQueue, method, call.Request, call)
+	if l.transport == call.transport {
+		l.Reconnect()
+	}
+	l.sendOrQueueCall(call)
+	return true
 }
 
 // HandleResponse implements rpc.ResponseHandler.
 func (c *Call) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err error) {
 	shard := c.shard
 	shard.lockShard(flushQueue)
-	c.completeCall(response, err)
+	if !c.link.tryResendCall(c, err) {
+		c.completeCall(response, err)
+	}
 	shard.unlockShard()
 }
 

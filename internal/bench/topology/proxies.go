@@ -7,9 +7,11 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/local"
+	"quorate/internal/launcher"
 )
 
 // firstRackPort is the port of rack proxy 0 if other machines use it. The others follow.
@@ -56,6 +58,16 @@ func (d *Deployment) listRackAddresses(processIndex int) (addresses []string) {
 		addresses = append(addresses, net.JoinHostPort(d.config.Machines[processIndex], strconv.Itoa(firstRackPort+index)))
 	}
 	return addresses
+}
+
+// restartProxies is a rolling restart. It waits for /readyz of each rack proxy.
+func (d *Deployment) restartProxies(ctx context.Context) error {
+	return d.RestartServers(ctx, func(address string) error {
+		if strings.HasPrefix(address, "unix:") {
+			return local.CheckListening(address)
+		}
+		return launcher.CheckReady(ctx, address, d.options.TLSConfig)
+	})
 }
 
 // startHostProxies starts a proxy for each host, on a Unix socket. etcd's proxy listens only on TCP.

@@ -161,7 +161,7 @@ func (d *Deployment) prepareHosts(ctx context.Context, hostCount int) error {
 		}
 	}
 	if len(d.Processes) > 0 {
-		options.RestartProxies = func(ctx context.Context) error { return d.RestartServers(ctx, local.CheckListening) }
+		options.RestartProxies = d.restartProxies
 	}
 	options.Observers = append(options.Observers, d.observeProxyExits)
 	if options.ProcessIndex == 0 && len(options.ServerPIDs) == 0 {

@@ -183,14 +183,16 @@ func (server *Server) Shutdown(ctx context.Context) {
 	server.mutex.Lock()
 	server.isShuttingDown = true
 	server.mutex.Unlock()
-	server.updateConnections(func(c *connection) {
-		c.isShutdownRequested = true
-		c.notifyPollerLocked()
-	})
+	server.updateConnections((*connection).requestShutdownLocked)
 	defer context.AfterFunc(ctx, func() {
 		server.updateConnections(func(c *connection) { c.requestCloseLocked(reactor.ErrClosedLocally) })
 	})()
 	server.waitGroup.Wait()
+}
+
+func (c *connection) requestShutdownLocked() {
+	c.isShutdownRequested = true
+	c.notifyPollerLocked()
 }
 
 // startServerShutdownLocked sends GOAWAY and ends the streaming calls. Only the poller calls it.
