@@ -29,6 +29,18 @@ of every lease that has one, so each such client lists its locks once.
 
 [shares-and-groups](shares-and-groups.md) and [lock-any-in-apply](lock-any-in-apply.md) build on this, and reduce that price.
 
+## A second range delete
+
+A large delete counts the contenders in its range, and so met, and removed at about 1 µs each, all that an earlier one had left in the index: 20,000 of 20,000 in the test.
+
+| Option | Why not, or why |
+|---|---|
+| Stop after a number of deleted contenders | Their number differs between replicas |
+| Raise every lease's loss revision at each large delete | Every opening of a barrier would make all clients list their locks |
+| **Jump over the ranges of pending deletes, and index the names that get a contender inside one** | It finds exactly the live names on every replica. Their order differs, so the losses are recorded only after the count |
+
+A delete that ends inside one name leaves deleted and live contenders interleaved by token, and no index separates those. It is now refused above 100,000 contenders, which bounds the next command's work to about 0.1 s.
+
 ## Measurements
 
 The machine ran other builds throughout, with a load of 25 to 60 on 32 cores, so only the ratios carry over.

@@ -44,6 +44,12 @@ type Image struct {
 	IsChunkReleased func(index int) bool
 }
 
+// RangeDeletion is the deletion of a range in etcd's convention, whose End is not empty.
+type RangeDeletion struct {
+	Key, End []byte
+	Revision int64
+}
+
 // IsKeyInRange reports whether key lies in a range in etcd's convention:
 // an empty end selects start alone, and the end "\x00" has no upper bound.
 func IsKeyInRange(key, start, end []byte) bool {

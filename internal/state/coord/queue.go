@@ -53,8 +53,10 @@ type queue struct {
 	heads [classNone]*Contender
 	// firstUnadmitted is the oldest contender without an admission, or nil.
 	firstUnadmitted *Contender
-	admittedWeight  int64
-	admittedCount   int32
+	// deletionRevision is 0, or that of Table.RecordRecreation.
+	deletionRevision int64
+	admittedWeight   int64
+	admittedCount    int32
 	// isRetired means that a range delete has deleted all contenders. See Table.RetireQueue.
 	isRetired bool
 }

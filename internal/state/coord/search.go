@@ -33,6 +33,14 @@ func (t *Table) FindFirst(name []byte) *Contender {
 	return nil
 }
 
+// GetQueueLength returns the number of contenders of name.
+func (t *Table) GetQueueLength(name []byte) int {
+	if owner := t.queues[string(name)]; owner != nil {
+		return len(owner.entries) - owner.removedCount
+	}
+	return 0
+}
+
 // FindAcquired returns any contender of FormCoordination for name, or nil.
 func (t *Table) FindAcquired(name []byte) *Contender {
 	if owner := t.queues[string(name)]; owner != nil {
@@ -108,31 +116,6 @@ func (t *Table) ScanMoved(name []byte, leaseID int64, after Position) iter.Seq[*
 		})
 		return next
 	})
-}
-
-// ScanNames yields the contenders of all names in a range in etcd's convention, whose end is not empty.
-func (t *Table) ScanNames(start, end []byte) iter.Seq[*Contender] {
-	return func(yield func(*Contender) bool) {
-		name, isFound := t.findNameFrom(string(start))
-		for isFound && (kv.IsUnbounded(end) || name < string(end)) {
-			for contender := range t.ScanQueue([]byte(name), Position{}) {
-				if !yield(contender) {
-					return
-				}
-			}
-			name, isFound = t.findNameFrom(name + "\x00")
-		}
-	}
-}
-
-// findNameFrom returns the lowest name that is not below start.
-func (t *Table) findNameFrom(start string) (name string, isFound bool) {
-	t.names.AscendGreaterOrEqual(start, func(first string) bool {
-		name = first
-		isFound = true
-		return false
-	})
-	return name, isFound
 }
 
 // VisitAll is an iterator over all queues, in the order of their names. visit must not modify the table.

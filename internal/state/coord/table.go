@@ -22,8 +22,10 @@ type Table struct {
 	// retired holds the queues of RetireQueue.
 	retired map[string][]*queue
 	// names holds the keys of queues, for ranges.
-	names   *btree.BTreeG[string]
-	byLease map[int64]*list
+	names *btree.BTreeG[string]
+	// recreatedNames holds those of RecordRecreation.
+	recreatedNames *btree.BTreeG[recreatedName]
+	byLease        map[int64]*list
 	// moved holds the contenders that cannot be found from their name and lease by FormatKey.
 	moved *btree.BTreeG[*Contender]
 	// marked holds the contenders that have a BreakDeadline.
@@ -75,6 +77,7 @@ func NewTable() *Table {
 func (t *Table) clearState() {
 	t.queues = map[string]*queue{}
 	t.names = btree.NewOrderedG[string](treeDegree)
+	t.recreatedNames = btree.NewG(treeDegree, isBeforeByDeletion)
 	t.byLease = map[int64]*list{}
 	t.moved = btree.NewG(treeDegree, isBeforeByLeaseAndName)
 	t.marked = btree.NewG(treeDegree, isBeforeByDeadline)
@@ -179,6 +182,7 @@ func (t *Table) removeByName(contender *Contender) {
 func (t *Table) unlistQueue(owner *queue) {
 	delete(t.queues, owner.name)
 	t.names.Delete(owner.name)
+	t.forgetRecreation(owner)
 }
 
 // RetireQueue hides the queue of contender from all searches by name, if all its tokens are below revision, at which

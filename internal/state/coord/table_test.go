@@ -71,8 +71,11 @@ func TestSearchesAgreeWithScanOfAllContenders(t *testing.T) {
 			selectContenders(queue, func(c *Contender) bool {
 				return c.Lease == leaseID && follows(c) && !bytes.Equal(c.Key, FormatKey(name, leaseID))
 			}))
-		requireContenders(t, "the range",
-			selectContenders(slices.Collect(table.ScanNames(name, []byte("ab"))), follows),
+		var inRange []*Contender
+		for found := range table.ScanNames(name, []byte("ab"), nil) {
+			inRange = slices.AppendSeq(inRange, table.ScanQueue(found, Position{}))
+		}
+		requireContenders(t, "the range", selectContenders(inRange, follows),
 			selectContenders(all,
 				func(c *Contender) bool { return kv.IsKeyInRange(c.GetName(), name, []byte("ab")) && follows(c) }))
 		hasForm := func(c *Contender) bool { return c.Form == FormCoordination }

@@ -1,8 +1,8 @@
 package fsm
 
 import (
-	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -89,10 +89,15 @@ func (m *Machine) findInClass(name []byte, class coord.Class) *coord.Contender {
 
 // insertContender adds contender to the table, but not to a queue that was deleted, which could then not be retired.
 func (m *Machine) insertContender(contender *coord.Contender) {
-	if m.store.HasPendingDeletion() {
-		m.findFirstContender(contender.GetName())
+	if !m.store.HasPendingDeletion() {
+		m.locks.Insert(contender)
+		return
 	}
+	m.findFirstContender(contender.GetName())
 	m.locks.Insert(contender)
+	if revision := m.store.FindCoveringDeletion(coord.GetQueueRange(contender.GetName())); revision != 0 {
+		m.locks.RecordRecreation(contender, revision)
+	}
 }
 
 // hashOrigin adds the Origin of contender to the state hash. It must follow each change of that Origin.
@@ -219,21 +224,28 @@ func (m *Machine) prepareLargeDeletion(key, end []byte) {
 			m.forgetContender(contender)
 		}
 	}
-	scans := []iter.Seq[*coord.Contender]{m.locks.ScanNames(key, end)}
-	for _, name := range lowerNames {
-		scans = append(scans, m.locks.ScanQueue(name, coord.Position{}))
-	}
-	visitedCount := 0
+	m.recordRangeLosses(key, end, lowerNames)
+}
+
+// recordRangeLosses raises the loss revision of the leases of the contenders in a large range, or of all leases if
+// the range's names, with lowerNames, have over maxVisitedContenders. The order of the visits differs between replicas.
+func (m *Machine) recordRangeLosses(key, end []byte, lowerNames [][]byte) {
+	var visited []*coord.Contender
+	scans := []iter.Seq[[]byte]{slices.Values(lowerNames), m.locks.ScanNames(key, end, m.store.ListPendingDeletions())}
 	for _, scan := range scans {
-		for contender := range m.skipDeleted(scan) {
-			visitedCount++
-			if visitedCount > maxVisitedContenders {
-				m.locks.RangeLossRevision = m.store.GetRevision() + 1
-				return
+		for name := range scan {
+			for contender := range m.skipDeleted(m.locks.ScanQueue(name, coord.Position{})) {
+				if len(visited) == maxVisitedContenders {
+					m.locks.RangeLossRevision = m.store.GetRevision() + 1
+					return
+				}
+				visited = append(visited, contender)
 			}
-			if kv.IsKeyInRange(contender.Key, key, end) {
-				m.recordLoss(contender.Lease)
-			}
+		}
+	}
+	for _, contender := range visited {
+		if kv.IsKeyInRange(contender.Key, key, end) {
+			m.recordLoss(contender.Lease)
 		}
 	}
 }
@@ -241,8 +253,7 @@ func (m *Machine) prepareLargeDeletion(key, end []byte) {
 // listDeletedHolders returns the contenders that a large range delete must remove at once from the queue that starts
 // with first: first itself for its guard, and the admitted ones for their sum, unless the whole queue is deleted.
 func listDeletedHolders(first *coord.Contender, key, end []byte) (holders []*coord.Contender) {
-	queueKey, queueEnd := coord.GetQueueRange(first.GetName())
-	if bytes.Compare(key, queueKey) > 0 || (!kv.IsUnbounded(end) && bytes.Compare(end, queueEnd) < 0) {
+	if splitsQueue(first.GetName(), key, end) {
 		holders = first.ListAdmittedInRange(key, end)
 	}
 	if len(holders) == 0 && kv.IsKeyInRange(first.Key, key, end) {

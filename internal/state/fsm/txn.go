@@ -94,6 +94,7 @@ func (e *executor) planTxn(source keySource, request *wire.TxnRequest) error {
 			err = e.preparePut(&operation.Put)
 		case wire.OperationDelete:
 			e.chargeCost(e.getDeleteCost(&operation.Delete))
+			err = e.machine.checkSplitQueues(&operation.Delete)
 		case wire.OperationTxn:
 			e.chargeCost(1)
 			err = e.planTxn(source, operation.Txn)

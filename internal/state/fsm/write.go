@@ -37,6 +37,9 @@ func (m *Machine) applyDelete(c *command.Decoded) error {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.transaction = m.store.Begin()
+	if err := m.checkSplitQueues(request); err != nil {
+		return err
+	}
 	e.executeDelete(request)
 	e.appendHeader(m.commitWrite(e.transaction))
 	return nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
 )
 
@@ -39,6 +40,14 @@ func (s *Store) FindCoveringDeletion(key, end []byte) (revision int64) {
 		}
 	}
 	return revision
+}
+
+// ListPendingDeletions returns the calls of DeleteRangeLazily whose work is incomplete, oldest first.
+func (s *Store) ListPendingDeletions() (deletions []kv.RangeDeletion) {
+	for _, d := range s.state.Load().getPendingDeletions() {
+		deletions = append(deletions, kv.RangeDeletion{Key: d.bounds.start, End: d.bounds.formatEnd(), Revision: d.revision})
+	}
+	return deletions
 }
 
 // DeleteKeys deletes the keys of ids, which must exist and be in ascending key order.
