@@ -15,9 +15,9 @@ import (
 	"quorate/api/coordinationpb"
 )
 
-// ErrFenceFailed means that a lock of CompleteFenced is no longer held. Nothing was written, and the job is still
-// claimed.
-var ErrFenceFailed = errors.New("a lock that fences the completion is no longer held")
+// ErrFenceFailed means that a lock of SubmitFenced or CompleteFenced is no longer held. Nothing was written, and a job
+// is still claimed.
+var ErrFenceFailed = errors.New("a lock that fences the call is no longer held")
 
 var errAlreadyCompleted = errors.New("the job is already completed")
 
@@ -69,15 +69,10 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 	request := &coordinationpb.CompleteRequest{
 		Key: []byte(j.id.key), Token: j.id.token, ItemRevision: j.grant.job.GetItemRevision(),
 	}
-	for _, lock := range locks {
-		if lock.sharedSession.cluster.id.Load() != j.sharedSession.cluster.id.Load() {
-			return fmt.Errorf("%w: %q belongs to another cluster", ErrFenceFailed, lock.Name)
-		}
-		for _, key := range lock.Keys {
-			request.Fences = append(request.Fences, &coordinationpb.Fence{Key: []byte(key), Token: lock.Token})
-		}
-	}
 	var err error
+	if request.Fences, err = buildFences(locks, j.sharedSession.cluster); err != nil {
+		return err
+	}
 	if request.Operations, err = convertOperations(operations); err != nil {
 		return err
 	}
@@ -87,6 +82,19 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 	// This only frees the client's state, and a lease of the job's own, which otherwise expires.
 	_ = j.Unlock()
 	return nil
+}
+
+// buildFences fails for a lock of another cluster than target, whose token means nothing there.
+func buildFences(locks []*Lock, target *cluster) (fences []*coordinationpb.Fence, err error) {
+	for _, lock := range locks {
+		if lock.sharedSession.cluster.id.Load() != target.id.Load() {
+			return nil, fmt.Errorf("%w: %q belongs to another cluster", ErrFenceFailed, lock.Name)
+		}
+		for _, key := range lock.Keys {
+			fences = append(fences, &coordinationpb.Fence{Key: []byte(key), Token: lock.Token})
+		}
+	}
+	return fences, nil
 }
 
 // runCompletion excludes the client's own Release and Transfer, which resolveCompletion could not tell from a

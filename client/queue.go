@@ -23,9 +23,17 @@ type Queue struct {
 	// completion. The defaults are NAME/dead/ and 10.
 	DeadLetterPrefix string
 	MaxAttempts      int32
+	// Fences apply to each submission, as the locks of SubmitFenced do. They are for locks that another process holds.
+	Fences []Fence
 
 	client *Client
 	name   string
+}
+
+// Fence is the Key and the Token of a Lock.
+type Fence struct {
+	Key   string
+	Token int64
 }
 
 // Queue makes no request.
@@ -51,6 +59,12 @@ type Submission struct {
 // Submit adds up to 128 items in one commit. It repeats a request whose response is lost, and adds no item twice, even
 // if that has been completed meanwhile. ErrOutcomeUnknown means that it had to give up, as at the end of ctx.
 func (q *Queue) Submit(ctx context.Context, items ...Item) ([]Submission, error) {
+	return q.SubmitFenced(ctx, nil, items...)
+}
+
+// SubmitFenced is Submit that adds the items only while all of locks are held, and otherwise returns ErrFenceFailed.
+// With it, a deposed scheduler submits nothing.
+func (q *Queue) SubmitFenced(ctx context.Context, locks []*Lock, items ...Item) ([]Submission, error) {
 	request := &coordinationpb.SubmitRequest{
 		Name: []byte(q.name), MaxAttempts: q.MaxAttempts, DeadLetterPrefix: []byte(q.DeadLetterPrefix),
 	}
@@ -66,12 +80,15 @@ func (q *Queue) Submit(ctx context.Context, items ...Item) ([]Submission, error)
 	// An old revision would make an ID that has been completed since then a duplicate.
 	needsCurrentRevision := slices.ContainsFunc(items, func(item Item) bool { return item.ID != "" })
 	for {
-		response, err := q.sendSubmission(ctx, request, needsCurrentRevision)
+		response, err := q.sendSubmission(ctx, request, locks, needsCurrentRevision)
 		if err == nil {
 			for _, index := range response.DuplicateIndexes {
 				submissions[index].IsDuplicate = items[index].ID != ""
 			}
 			return submissions, nil
+		}
+		if hasReason(err, coordinationpb.Failure_REASON_FENCE_FAILED) && !errors.Is(err, ErrOutcomeUnknown) {
+			return nil, fmt.Errorf("submit to queue %q: %w", q.name, ErrFenceFailed)
 		}
 		isRevisionInvalid := hasStatus(err, rpctypes.ErrGRPCCompacted) || canFollowCluster(ctx, err)
 		if !isRevisionInvalid || errors.Is(err, ErrOutcomeUnknown) {
@@ -82,7 +99,7 @@ func (q *Queue) Submit(ctx context.Context, items ...Item) ([]Submission, error)
 }
 
 func (q *Queue) sendSubmission(
-	ctx context.Context, request *coordinationpb.SubmitRequest, needsCurrentRevision bool,
+	ctx context.Context, request *coordinationpb.SubmitRequest, locks []*Lock, needsCurrentRevision bool,
 ) (response *coordinationpb.SubmitResponse, err error) {
 	c := q.client
 	ctx = c.BindToCluster(ctx)
@@ -95,6 +112,12 @@ func (q *Queue) sendSubmission(
 		revision = read.Header.Revision
 	}
 	request.SinceRevision = revision
+	if request.Fences, err = buildFences(locks, getBoundCluster(ctx)); err != nil {
+		return nil, err
+	}
+	for _, fence := range q.Fences {
+		request.Fences = append(request.Fences, &coordinationpb.Fence{Key: []byte(fence.Key), Token: fence.Token})
+	}
 	err = c.sendIdempotentCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
 		response, err = stub.Submit(ctx, request)
 		return err

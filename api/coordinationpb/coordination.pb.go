@@ -185,7 +185,7 @@ const (
 	Failure_REASON_UNKNOWN_NAME_SET Failure_Reason = 13
 	// FailedPrecondition: the name has reached a stated limit, such as that of its name sets.
 	Failure_REASON_LIMIT_REACHED Failure_Reason = 14
-	// FailedPrecondition: a fence of Complete does not hold.
+	// FailedPrecondition: a fence of Submit or Complete does not hold.
 	Failure_REASON_FENCE_FAILED Failure_Reason = 15
 	// FailedPrecondition: an earlier generation of the barrier is not open yet.
 	Failure_REASON_GENERATION_AHEAD Failure_Reason = 16
@@ -2217,6 +2217,8 @@ type SubmitRequest struct {
 	// So read the revision first and repeat the same request after an unknown outcome: no item runs twice, even if it has been completed by then.
 	// The call fails with etcd's compaction error if the history no longer has that revision.
 	SinceRevision int64 `protobuf:"varint,5,opt,name=since_revision,json=sinceRevision,proto3" json:"since_revision,omitempty"`
+	// At most 128 locks that must still be held, whose keys the caller may read. Otherwise the call fails with REASON_FENCE_FAILED.
+	Fences        []*Fence `protobuf:"bytes,6,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2284,6 +2286,13 @@ func (x *SubmitRequest) GetSinceRevision() int64 {
 		return x.SinceRevision
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 type SubmitResponse struct {
@@ -3610,13 +3619,14 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x05R\bpriority\"\xc3\x01\n" +
+	"\bpriority\x18\x03 \x01(\x05R\bpriority\"\xee\x01\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.quorate.v1.ItemR\x05items\x12!\n" +
 	"\fmax_attempts\x18\x03 \x01(\x05R\vmaxAttempts\x12,\n" +
 	"\x12dead_letter_prefix\x18\x04 \x01(\fR\x10deadLetterPrefix\x12%\n" +
-	"\x0esince_revision\x18\x05 \x01(\x03R\rsinceRevision\"q\n" +
+	"\x0esince_revision\x18\x05 \x01(\x03R\rsinceRevision\x12)\n" +
+	"\x06fences\x18\x06 \x03(\v2\x11.quorate.v1.FenceR\x06fences\"q\n" +
 	"\x0eSubmitResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12+\n" +
 	"\x11duplicate_indexes\x18\x02 \x03(\x05R\x10duplicateIndexes\"\x80\x01\n" +
@@ -3859,64 +3869,65 @@ var file_api_coordinationpb_coordination_proto_depIdxs = []int32{
 	3,  // 25: quorate.v1.ListContendersResponse.header:type_name -> quorate.v1.ResponseHeader
 	4,  // 26: quorate.v1.ListContendersResponse.contenders:type_name -> quorate.v1.Contender
 	32, // 27: quorate.v1.SubmitRequest.items:type_name -> quorate.v1.Item
-	3,  // 28: quorate.v1.SubmitResponse.header:type_name -> quorate.v1.ResponseHeader
-	32, // 29: quorate.v1.Job.item:type_name -> quorate.v1.Item
-	3,  // 30: quorate.v1.ClaimResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 31: quorate.v1.ClaimResponse.contender:type_name -> quorate.v1.Contender
-	35, // 32: quorate.v1.ClaimResponse.job:type_name -> quorate.v1.Job
-	50, // 33: quorate.v1.Operation.request_put:type_name -> quorate.v1.Operation.Put
-	51, // 34: quorate.v1.Operation.request_delete_range:type_name -> quorate.v1.Operation.DeleteRange
-	38, // 35: quorate.v1.CompleteRequest.operations:type_name -> quorate.v1.Operation
-	39, // 36: quorate.v1.CompleteRequest.fences:type_name -> quorate.v1.Fence
-	3,  // 37: quorate.v1.CompleteResponse.header:type_name -> quorate.v1.ResponseHeader
-	4,  // 38: quorate.v1.CompleteResponse.contender:type_name -> quorate.v1.Contender
-	35, // 39: quorate.v1.CompleteResponse.job:type_name -> quorate.v1.Job
-	3,  // 40: quorate.v1.ListQueuesResponse.header:type_name -> quorate.v1.ResponseHeader
-	43, // 41: quorate.v1.ListQueuesResponse.queues:type_name -> quorate.v1.QueueStatus
-	3,  // 42: quorate.v1.ArriveResponse.header:type_name -> quorate.v1.ResponseHeader
-	3,  // 43: quorate.v1.AddResponse.header:type_name -> quorate.v1.ResponseHeader
-	2,  // 44: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
-	6,  // 45: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
-	9,  // 46: quorate.v1.Coordination.AcquireAll:input_type -> quorate.v1.AcquireAllRequest
-	11, // 47: quorate.v1.Coordination.AcquireAny:input_type -> quorate.v1.AcquireAnyRequest
-	13, // 48: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
-	15, // 49: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
-	17, // 50: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
-	19, // 51: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
-	21, // 52: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
-	23, // 53: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
-	25, // 54: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
-	28, // 55: quorate.v1.Coordination.BindLease:input_type -> quorate.v1.BindLeaseRequest
-	30, // 56: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
-	33, // 57: quorate.v1.Coordination.Submit:input_type -> quorate.v1.SubmitRequest
-	36, // 58: quorate.v1.Coordination.Claim:input_type -> quorate.v1.ClaimRequest
-	40, // 59: quorate.v1.Coordination.Complete:input_type -> quorate.v1.CompleteRequest
-	42, // 60: quorate.v1.Coordination.ListQueues:input_type -> quorate.v1.ListQueuesRequest
-	45, // 61: quorate.v1.Coordination.Arrive:input_type -> quorate.v1.ArriveRequest
-	47, // 62: quorate.v1.Coordination.Add:input_type -> quorate.v1.AddRequest
-	7,  // 63: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
-	10, // 64: quorate.v1.Coordination.AcquireAll:output_type -> quorate.v1.AcquireAllResponse
-	12, // 65: quorate.v1.Coordination.AcquireAny:output_type -> quorate.v1.AcquireAnyResponse
-	14, // 66: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
-	16, // 67: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
-	18, // 68: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
-	20, // 69: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
-	22, // 70: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
-	24, // 71: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
-	26, // 72: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
-	29, // 73: quorate.v1.Coordination.BindLease:output_type -> quorate.v1.BindLeaseResponse
-	31, // 74: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
-	34, // 75: quorate.v1.Coordination.Submit:output_type -> quorate.v1.SubmitResponse
-	37, // 76: quorate.v1.Coordination.Claim:output_type -> quorate.v1.ClaimResponse
-	41, // 77: quorate.v1.Coordination.Complete:output_type -> quorate.v1.CompleteResponse
-	44, // 78: quorate.v1.Coordination.ListQueues:output_type -> quorate.v1.ListQueuesResponse
-	46, // 79: quorate.v1.Coordination.Arrive:output_type -> quorate.v1.ArriveResponse
-	48, // 80: quorate.v1.Coordination.Add:output_type -> quorate.v1.AddResponse
-	63, // [63:81] is the sub-list for method output_type
-	45, // [45:63] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	39, // 28: quorate.v1.SubmitRequest.fences:type_name -> quorate.v1.Fence
+	3,  // 29: quorate.v1.SubmitResponse.header:type_name -> quorate.v1.ResponseHeader
+	32, // 30: quorate.v1.Job.item:type_name -> quorate.v1.Item
+	3,  // 31: quorate.v1.ClaimResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 32: quorate.v1.ClaimResponse.contender:type_name -> quorate.v1.Contender
+	35, // 33: quorate.v1.ClaimResponse.job:type_name -> quorate.v1.Job
+	50, // 34: quorate.v1.Operation.request_put:type_name -> quorate.v1.Operation.Put
+	51, // 35: quorate.v1.Operation.request_delete_range:type_name -> quorate.v1.Operation.DeleteRange
+	38, // 36: quorate.v1.CompleteRequest.operations:type_name -> quorate.v1.Operation
+	39, // 37: quorate.v1.CompleteRequest.fences:type_name -> quorate.v1.Fence
+	3,  // 38: quorate.v1.CompleteResponse.header:type_name -> quorate.v1.ResponseHeader
+	4,  // 39: quorate.v1.CompleteResponse.contender:type_name -> quorate.v1.Contender
+	35, // 40: quorate.v1.CompleteResponse.job:type_name -> quorate.v1.Job
+	3,  // 41: quorate.v1.ListQueuesResponse.header:type_name -> quorate.v1.ResponseHeader
+	43, // 42: quorate.v1.ListQueuesResponse.queues:type_name -> quorate.v1.QueueStatus
+	3,  // 43: quorate.v1.ArriveResponse.header:type_name -> quorate.v1.ResponseHeader
+	3,  // 44: quorate.v1.AddResponse.header:type_name -> quorate.v1.ResponseHeader
+	2,  // 45: quorate.v1.Failure.reason:type_name -> quorate.v1.Failure.Reason
+	6,  // 46: quorate.v1.Coordination.Acquire:input_type -> quorate.v1.AcquireRequest
+	9,  // 47: quorate.v1.Coordination.AcquireAll:input_type -> quorate.v1.AcquireAllRequest
+	11, // 48: quorate.v1.Coordination.AcquireAny:input_type -> quorate.v1.AcquireAnyRequest
+	13, // 49: quorate.v1.Coordination.Wait:input_type -> quorate.v1.WaitRequest
+	15, // 50: quorate.v1.Coordination.Release:input_type -> quorate.v1.ReleaseRequest
+	17, // 51: quorate.v1.Coordination.Proclaim:input_type -> quorate.v1.ProclaimRequest
+	19, // 52: quorate.v1.Coordination.Transfer:input_type -> quorate.v1.TransferRequest
+	21, // 53: quorate.v1.Coordination.Break:input_type -> quorate.v1.BreakRequest
+	23, // 54: quorate.v1.Coordination.Renew:input_type -> quorate.v1.RenewRequest
+	25, // 55: quorate.v1.Coordination.RaiseEpoch:input_type -> quorate.v1.RaiseEpochRequest
+	28, // 56: quorate.v1.Coordination.BindLease:input_type -> quorate.v1.BindLeaseRequest
+	30, // 57: quorate.v1.Coordination.ListContenders:input_type -> quorate.v1.ListContendersRequest
+	33, // 58: quorate.v1.Coordination.Submit:input_type -> quorate.v1.SubmitRequest
+	36, // 59: quorate.v1.Coordination.Claim:input_type -> quorate.v1.ClaimRequest
+	40, // 60: quorate.v1.Coordination.Complete:input_type -> quorate.v1.CompleteRequest
+	42, // 61: quorate.v1.Coordination.ListQueues:input_type -> quorate.v1.ListQueuesRequest
+	45, // 62: quorate.v1.Coordination.Arrive:input_type -> quorate.v1.ArriveRequest
+	47, // 63: quorate.v1.Coordination.Add:input_type -> quorate.v1.AddRequest
+	7,  // 64: quorate.v1.Coordination.Acquire:output_type -> quorate.v1.AcquireResponse
+	10, // 65: quorate.v1.Coordination.AcquireAll:output_type -> quorate.v1.AcquireAllResponse
+	12, // 66: quorate.v1.Coordination.AcquireAny:output_type -> quorate.v1.AcquireAnyResponse
+	14, // 67: quorate.v1.Coordination.Wait:output_type -> quorate.v1.WaitResponse
+	16, // 68: quorate.v1.Coordination.Release:output_type -> quorate.v1.ReleaseResponse
+	18, // 69: quorate.v1.Coordination.Proclaim:output_type -> quorate.v1.ProclaimResponse
+	20, // 70: quorate.v1.Coordination.Transfer:output_type -> quorate.v1.TransferResponse
+	22, // 71: quorate.v1.Coordination.Break:output_type -> quorate.v1.BreakResponse
+	24, // 72: quorate.v1.Coordination.Renew:output_type -> quorate.v1.RenewResponse
+	26, // 73: quorate.v1.Coordination.RaiseEpoch:output_type -> quorate.v1.RaiseEpochResponse
+	29, // 74: quorate.v1.Coordination.BindLease:output_type -> quorate.v1.BindLeaseResponse
+	31, // 75: quorate.v1.Coordination.ListContenders:output_type -> quorate.v1.ListContendersResponse
+	34, // 76: quorate.v1.Coordination.Submit:output_type -> quorate.v1.SubmitResponse
+	37, // 77: quorate.v1.Coordination.Claim:output_type -> quorate.v1.ClaimResponse
+	41, // 78: quorate.v1.Coordination.Complete:output_type -> quorate.v1.CompleteResponse
+	44, // 79: quorate.v1.Coordination.ListQueues:output_type -> quorate.v1.ListQueuesResponse
+	46, // 80: quorate.v1.Coordination.Arrive:output_type -> quorate.v1.ArriveResponse
+	48, // 81: quorate.v1.Coordination.Add:output_type -> quorate.v1.AddResponse
+	64, // [64:82] is the sub-list for method output_type
+	46, // [46:64] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_coordinationpb_coordination_proto_init() }

@@ -57,11 +57,12 @@ func scheduleFrames(ctx context.Context, store *client.Client, frameCount int) e
 		return err
 	}
 	defer leader.Unlock()
+	queue := store.Queue("film/frames")
 	// Adding 0 reads the counter.
 	frame, err := store.Add(leader.Context(), "film/submitted", 0)
 	for ; err == nil && frame < int64(frameCount); frame++ {
 		item := client.Item{ID: strconv.FormatInt(frame, 10), Value: fmt.Sprint("scene ", frame/24)}
-		if _, err = store.Queue("film/frames").Submit(leader.Context(), item); err == nil {
+		if _, err = queue.SubmitFenced(leader.Context(), []*client.Lock{leader}, item); err == nil {
 			_, err = leader.Commit(leader.Context(), clientv3.OpPut("film/submitted", strconv.FormatInt(frame+1, 10)))
 		}
 	}

@@ -16,8 +16,7 @@ type writeOptions struct {
 	expectedRevision int64
 	expectedValue    string
 	isAbsentExpected bool
-	lockKey          string
-	fencingToken     int64
+	fenceOptions
 }
 
 func addWriteFlags(command *cobra.Command) *writeOptions {
@@ -25,8 +24,7 @@ func addWriteFlags(command *cobra.Command) *writeOptions {
 	flags := command.Flags()
 	flags.Int64Var(&options.expectedRevision, "if-revision", 0, "write only if the key was last modified at this revision")
 	flags.StringVar(&options.expectedValue, "if-value", "", "write only if the key has this value")
-	flags.StringVar(&options.lockKey, "lock-key", "", "write only while this lock key is held with --fencing-token")
-	flags.Int64Var(&options.fencingToken, "fencing-token", 0, "create revision of --lock-key")
+	options.addFenceFlags(command)
 	options.setKeyCompletion(command)
 	return options
 }

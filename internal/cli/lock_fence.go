@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -24,6 +25,17 @@ type fence struct {
 	Key       []byte `json:"key"`
 	Token     int64  `json:"token"`
 	ClusterID uint64 `json:"cluster_id,string"`
+}
+
+// fenceOptions holds the arguments of listFences, which a `lock` command passes on in the environment.
+type fenceOptions struct {
+	lockKey      string
+	fencingToken int64
+}
+
+func (o *fenceOptions) addFenceFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.lockKey, "lock-key", "", "write only while this lock key is held with --fencing-token")
+	command.Flags().Int64Var(&o.fencingToken, "fencing-token", 0, "create revision of --lock-key")
 }
 
 func readInheritedFences() (fences []fence, err error) {

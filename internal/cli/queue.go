@@ -41,6 +41,7 @@ func newQueueCommand() *cobra.Command {
 // submitOptions holds the flags of `queue submit`.
 type submitOptions struct {
 	*connectionOptions
+	fenceOptions
 	// item lacks its value.
 	item             client.Item
 	readsLines       bool
@@ -64,6 +65,7 @@ func newQueueSubmitCommand() *cobra.Command {
 	flags.BoolVar(&options.readsLines, "lines", false, "take each line of the standard input that is not empty as a value")
 	flags.Int32Var(&options.maxAttempts, "max-attempts", 0, "move an item to the dead letters after this many claims (default 10)")
 	flags.StringVar(&options.deadLetterPrefix, "dead-letter-prefix", "", "the prefix of the dead letters (default NAME/dead/)")
+	options.addFenceFlags(command)
 	command.MarkFlagsMutuallyExclusive("id", "lines")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		values, err := options.readValues(command, arguments[1:])
@@ -74,10 +76,32 @@ func newQueueSubmitCommand() *cobra.Command {
 			queue := store.Queue(arguments[0])
 			queue.MaxAttempts = options.maxAttempts
 			queue.DeadLetterPrefix = options.deadLetterPrefix
-			return options.submitValues(command, queue, values)
+			if queue.Fences, err = options.listQueueFences(command, store); err != nil {
+				return err
+			}
+			err := options.submitValues(command, queue, values)
+			if errors.Is(err, client.ErrFenceFailed) {
+				return reportFailure(command, exitLockLost, "%v", err)
+			}
+			return err
 		})
 	}
 	return command
+}
+
+func (o *submitOptions) listQueueFences(command *cobra.Command, store *client.Client) ([]client.Fence, error) {
+	fences, err := listFences(o.lockKey, o.fencingToken)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := o.newRequestContext(command.Context())
+	defer cancel()
+	fences, err = selectFences(ctx, store, fences)
+	converted := make([]client.Fence, len(fences))
+	for index, held := range fences {
+		converted[index] = client.Fence{Key: string(held.Key), Token: held.Token}
+	}
+	return converted, err
 }
 
 // readValues reads all input first, so that an invalid one submits nothing.

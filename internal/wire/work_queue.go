@@ -49,6 +49,7 @@ type SubmitRequest struct {
 	MaxAttempts      int32
 	DeadLetterPrefix []byte
 	SinceRevision    int64
+	Fences           []Compare
 }
 
 // Decode replaces r by message. It reuses the memory of r.Items.
@@ -74,6 +75,13 @@ func (r *SubmitRequest) Decode(message []byte) error {
 			r.DeadLetterPrefix = reader.Bytes
 		case 5<<3 | VarintType:
 			r.SinceRevision = int64(reader.Varint)
+		case 6<<3 | BytesType:
+			if len(r.Fences) == MaxTxnOperations {
+				return rpctypes.ErrGRPCTooManyOps
+			}
+			if err := decodeFence(appendElement(&r.Fences), reader.Bytes); err != nil {
+				return err
+			}
 		}
 	}
 	return reader.GetError()

@@ -54,3 +54,36 @@ def test_adopted_lock_ends_with_break_or_session(client: quorate.Client) -> None
         assert second.is_valid()
     assert not second.is_valid()
     wait_until(lambda: not client.list_keys("jobs/"))
+
+
+@pytest.mark.parametrize("lost_part", ["nothing", "request", "response"])
+def test_successor_completes_transferred_job(
+    client: quorate.Client, open_client: OpenClient, interceptors: Interceptors, lost_part: str
+) -> None:
+    client.get_queue("jobs/q").submit_items("scene")
+    jobs = client.get_queue("jobs/q").iterate_jobs()
+    with jobs, open_client() as successor, successor.open_session() as session:
+        job = next(jobs)
+        if lost_part != "nothing":
+            lose_next_call(interceptors, "Transfer", is_executed=lost_part == "response")
+        job.transfer_to_lease(session.lease_id)
+        assert not job.is_valid()
+        with pytest.raises(ValueError, match="adopt_job"):
+            successor.adopt_lock("jobs/q", session, TIMEOUT)
+        adopted = successor.get_queue("jobs/q").adopt_job(session, TIMEOUT)
+        assert (adopted.id, adopted.value, adopted.attempt, adopted.token) == (job.id, b"scene", 1, job.token)
+        assert not client.get_queue("jobs/q").try_claim_job()
+        adopted.complete_item(quorate.Put("jobs/result", "done"))
+    assert [stored.key for stored in client.list_keys("jobs/")] == ["jobs/result"]
+
+
+def test_closed_adopted_job_returns_to_queue(client: quorate.Client) -> None:
+    work_queue = client.get_queue("jobs/q")
+    work_queue.submit_items("scene")
+    with client.open_session() as session:
+        work_queue.claim_job(TIMEOUT).transfer_to_lease(session.lease_id)
+        work_queue.adopt_job(session, TIMEOUT).close()
+        assert work_queue.claim_job(TIMEOUT).attempt == 2
+        client.acquire_lock("jobs/a").transfer_to_lease(session.lease_id)
+        with pytest.raises(ValueError, match="adopt_lock"):
+            client.get_queue("jobs/a").adopt_job(session, TIMEOUT)

@@ -71,6 +71,14 @@ def test_completion_is_fenced(client: quorate.Client, work_queue: quorate.WorkQu
     assert [stored.key for stored in client.list_keys("jobs/")] == ["jobs/result"]
 
 
+def test_submission_is_fenced(client: quorate.Client, work_queue: quorate.WorkQueue) -> None:
+    with client.acquire_lock("jobs/scheduler") as scheduler:
+        work_queue.submit_items("held", fences=[scheduler])
+    with pytest.raises(quorate.LockLostError, match="fences"):
+        work_queue.submit_items("deposed", fences=[scheduler])
+    assert [stored.value for stored in client.list_keys("jobs/")] == [b"held"]
+
+
 def test_denied_queue_names_permission(client: quorate.Client) -> None:
     with pytest.raises(quorate.RequestError, match="permission denied"):
         client.get_queue("forbidden").submit_items("")

@@ -30,6 +30,7 @@ func TestLibraryQueue(t *testing.T) {
 		"OrdersItems":              testQueueOrdersItems,
 		"RetriesUntilDeadLetter":   testQueueRetriesUntilDeadLetter,
 		"FencesCompletion":         testQueueFencesCompletion,
+		"FencesSubmission":         testQueueFencesSubmission,
 		"CompletesEachItemOnce":    testQueueCompletesEachItemOnce,
 		"CanceledClaimIsNoAttempt": testCanceledClaimIsNoAttempt,
 		"TransfersJob":             testQueueTransfersJob,
@@ -158,6 +159,16 @@ func testQueueRetriesUntilDeadLetter(t *testing.T, f libraryFixture) {
 		t.Fatalf("the handler ran %d times, expected 2", callCount.Load())
 	}
 	requireKeyCount(t, f.ctx, f.stock, "results/"+f.name, 0)
+}
+
+func testQueueFencesSubmission(t *testing.T, f libraryFixture) {
+	queue := f.store.Queue(f.name)
+	locks := []*client.Lock{testutil.RequireResult(f.store.Lock(f.ctx, "schedulers/"+f.name))(t)}
+	testutil.RequireResult(queue.SubmitFenced(f.ctx, locks, client.Item{ID: "held"}))(t)
+	testutil.RequireResult(f.stock.Delete(f.ctx, locks[0].Key))(t)
+	_, err := queue.SubmitFenced(f.ctx, locks, client.Item{ID: "deposed"})
+	requireErrorIs(t, err, client.ErrFenceFailed)
+	requireKeyCount(t, f.ctx, f.stock, f.name+"/items/", 1)
 }
 
 func testQueueFencesCompletion(t *testing.T, f libraryFixture) {

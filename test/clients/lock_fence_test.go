@@ -75,3 +75,13 @@ func TestLockListingOmitsCheckMarker(t *testing.T) {
 		t.Errorf("the listing is %q, expected only the lock job", output)
 	}
 }
+
+func TestSubmissionInsideLockIsFenced(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	quorate := testutil.RequireResult(os.Executable())(t)
+	expectExit(t, startCommand(t, c, "lock", "scheduler", "--ttl", "10m", "--", "sh", "-c",
+		`"$0" queue submit frames held && QUORATE_FENCING_TOKEN=1 "$0" queue submit frames deposed`, quorate),
+		76, "(?s).*no longer held.*")
+	requireKeyCount(t, t.Context(), c.NewClient(), "frames/items/", 1)
+}

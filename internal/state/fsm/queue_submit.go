@@ -3,6 +3,7 @@ package fsm
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -44,6 +45,8 @@ func decodeSubmit(request *wire.SubmitRequest, message []byte) error {
 		err = status.Errorf(codes.InvalidArgument,
 			"quorate: max_attempts is %d and since_revision is %d, expected no negative number",
 			request.MaxAttempts, request.SinceRevision)
+	case slices.ContainsFunc(request.Fences, func(fence wire.Compare) bool { return len(fence.Key) == 0 }):
+		err = rpctypes.ErrGRPCEmptyKey
 	}
 	for index := 0; index < len(request.Items) && err == nil; index++ {
 		item := &request.Items[index]
@@ -68,7 +71,8 @@ func checkDeadLetterPrefix(request *wire.SubmitRequest) error {
 
 // getSubmitCost includes a grant of each item.
 func getSubmitCost(request *wire.SubmitRequest, messageBytes int) Cost {
-	return Cost(len(request.Items))*(2*operationCost+contenderCost) + Cost(2*messageBytes/copiedBytesPerCost)
+	return Cost(len(request.Items))*(2*operationCost+contenderCost) + Cost(len(request.Fences))*keyCompareCost +
+		Cost(2*messageBytes/copiedBytesPerCost)
 }
 
 // checkQueueDefinition refuses a name that is in use as a lock.
@@ -99,6 +103,11 @@ func (m *Machine) isSubmitPermitted(request *wire.SubmitRequest) bool {
 	access := m.executor.access
 	if !coord.CanUseQueue(access, request.Name) {
 		return false
+	}
+	for index := range request.Fences {
+		if !access.CanRead(request.Fences[index].Key, nil) {
+			return false
+		}
 	}
 	for index := 0; index < len(request.Items) && len(request.DeadLetterPrefix) > 0; index++ {
 		key := append(append(m.primitives.deadLetterKey[:0], request.DeadLetterPrefix...), request.Items[index].ID...)
@@ -144,8 +153,13 @@ func (m *Machine) applySubmit(c *command.Decoded) error {
 	return nil
 }
 
-// planSubmission sets primitives.itemPuts, in which an item that the queue has had gets no key.
+// planSubmission checks the fences, and sets primitives.itemPuts, in which an item that the queue has had gets no key.
 func (m *Machine) planSubmission(request *wire.SubmitRequest) error {
+	for index := range request.Fences {
+		if fence := &request.Fences[index]; !m.executor.evaluateCompare(m.executor.transaction, fence) {
+			return cmp.Or(m.executor.err, errFenceFailed)
+		}
+	}
 	buffers := &m.primitives
 	buffers.itemKeys = buffers.itemKeys[:0]
 	buffers.itemPuts = append(buffers.itemPuts[:0], make([]wire.PutRequest, len(request.Items))...)

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,6 +169,10 @@ func TestInvalidQueueRequestsAreRefusedBeforeTheirProposal(t *testing.T) {
 		buildSubmit("q", strings.Split(strings.Repeat("x", wire.MaxSubmittedItems+1), "")...),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.Items[0].Value = make([]byte, maxItemValueBytes+1) }),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.MaxAttempts = -1 }),
+		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.Fences = []*coordinationpb.Fence{{Token: 1}} }),
+		changeSubmit(func(r *coordinationpb.SubmitRequest) {
+			r.Fences = slices.Repeat([]*coordinationpb.Fence{{Key: []byte("a")}}, 129)
+		}),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.DeadLetterPrefix = []byte("q/") }),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.DeadLetterPrefix = []byte("q/items/dead-") }),
 		buildComplete(&coordinationpb.Contender{Key: []byte("q/1"), Lease: 1, Token: 1}, 0),

@@ -94,6 +94,8 @@ class AdoptedContender(Holder):
     def __init__(
         self, members: list[coordination.Contender], send_time: float, lease: LockLease, services: ContenderServices
     ) -> None:
+        if members[0].form == coordination.CONTENDER_FORM_WORKER:
+            raise ValueError(f"{decode_key(members[0].name)!r} is a job, expected a lock: use WorkQueue.adopt_job")
         super().__init__(lease, services, members[0].name, [member.name for member in members])
         self.send_time = send_time
         self.fences = [coordination.Fence(key=member.key, token=member.token) for member in members]

@@ -501,18 +501,20 @@ class Share(_message.Message):
     def __init__(self, capacity: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["dead_letter_prefix", "items", "max_attempts", "name", "since_revision"]
+    __slots__ = ["dead_letter_prefix", "fences", "items", "max_attempts", "name", "since_revision"]
     DEAD_LETTER_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    FENCES_FIELD_NUMBER: _ClassVar[int]
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     SINCE_REVISION_FIELD_NUMBER: _ClassVar[int]
     dead_letter_prefix: bytes
+    fences: _containers.RepeatedCompositeFieldContainer[Fence]
     items: _containers.RepeatedCompositeFieldContainer[Item]
     max_attempts: int
     name: bytes
     since_revision: int
-    def __init__(self, name: _Optional[bytes] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., dead_letter_prefix: _Optional[bytes] = ..., since_revision: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., dead_letter_prefix: _Optional[bytes] = ..., since_revision: _Optional[int] = ..., fences: _Optional[_Iterable[_Union[Fence, _Mapping]]] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ["duplicate_indexes", "header"]

@@ -12,7 +12,6 @@ from ._binding import bind_lease
 from ._cluster import Cluster
 from ._connection import Connection
 from ._contender import Contender, ContenderServices
-from ._contender_forms import AdoptedContender
 from ._context import Context, Flag, read_clock
 from ._key_watcher import KeyWatcher
 from ._link import LEASE_SERVICE, Link, Metadata
@@ -35,6 +34,8 @@ from .transactions import decode_key, encode_prefix
 _MAX_WITHDRAWAL_WAIT = 1.0
 
 _Contender = TypeVar("_Contender", bound=Contender)
+#: It takes the transferred contenders and the send time of the last renewal before their listing.
+AdoptionFactory = Callable[[list[coordination.Contender], float, LockLease, ContenderServices], _Contender]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -156,7 +157,9 @@ class Registry:
                     raise
             contender = None
 
-    async def adopt_contender(self, context: Context, lease: LockLease, name: bytes) -> AdoptedContender:
+    async def adopt_contender(
+        self, context: Context, lease: LockLease, name: bytes, create_contender: AdoptionFactory[_Contender]
+    ) -> _Contender:
         """Wait until a contender for name has been transferred to lease, and return it when it is granted."""
         with Context(context, lease.context) as wait_context:
             while True:
@@ -172,7 +175,7 @@ class Registry:
                     lease.connection, wait_context, key_range, revision, lambda stored: stored.lease_id == lease.id
                 )
         members = [first, *(stored for stored in listed if stored.token == first.token and stored.name != name)]
-        contender = AdoptedContender(
+        contender = create_contender(
             members, send_time, lease, self._services[lease.cluster_context].contender_services
         )
         contender.start_lifecycle()

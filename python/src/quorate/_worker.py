@@ -13,6 +13,11 @@ from .errors import ClosedError, LockLostError, RequestError
 from .transactions import decode_key
 
 
+def raise_if_fence_failed(error: RequestError) -> None:
+    if get_failure(error).reason == coordination.Failure.REASON_FENCE_FAILED:
+        raise LockLostError(f"a lock in fences was lost: {error}") from None
+
+
 class Worker(Holder):
     """One claim. With claims_next, its completion creates the worker for the next claim."""
 
@@ -63,8 +68,7 @@ class Worker(Holder):
             try:
                 response = await self._send_final_command(context, request, coordination.CompleteResponse)
             except RequestError as error:
-                if get_failure(error).reason == coordination.Failure.REASON_FENCE_FAILED:
-                    raise LockLostError(f"a lock in fences was lost: {error}") from None
+                raise_if_fence_failed(error)
                 raise
         if isinstance(response, coordination.CompleteResponse):
             self._start_successor(response.contender, response.job, send_time)
@@ -83,3 +87,21 @@ class Worker(Holder):
         if self._lease.context.has_ended() or not self.claims_next:
             successor.request_release(self._lease.context.get_cause() or ClosedError("the iteration has ended"))
         self.successor = successor
+
+
+class AdoptedWorker(Worker):
+    """A claim that another client has transferred to the lease."""
+
+    def __init__(
+        self, members: list[coordination.Contender], send_time: float, lease: LockLease, services: ContenderServices
+    ) -> None:
+        if members[0].form != coordination.CONTENDER_FORM_WORKER:
+            raise ValueError(f"{decode_key(members[0].name)!r} is a lock, expected a job: use Client.adopt_lock")
+        super().__init__(coordination.ClaimRequest(name=members[0].name), lease, services)
+        self.send_time = send_time
+        # The predecessor has started the item.
+        self.is_started = True
+        self._stored = members[0]
+
+    async def _join_queue(self) -> coordination.Contender:
+        return self._stored

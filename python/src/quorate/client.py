@@ -17,7 +17,7 @@ from ._binding import describe_own_process
 from ._cluster import Cluster
 from ._connection import Connection
 from ._contender import ContenderServices
-from ._contender_forms import AnyContender, GroupContender, LockContender, NameSet
+from ._contender_forms import AdoptedContender, AnyContender, GroupContender, LockContender, NameSet
 from ._context import Context, jitter
 from ._failover import Selector
 from ._holder import Holder
@@ -25,7 +25,7 @@ from ._interface import BlockingResource, Call, Resource, check_timeout, prepare
 from ._link import COORDINATION_SERVICE, Link, Metadata
 from ._lock_lease import ALL_NAMES, LockLease
 from ._lock_queries import find_leader, list_free_locks
-from ._registry import Registry
+from ._registry import AdoptionFactory, Registry
 from ._resolver import Resolver
 from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
@@ -57,6 +57,7 @@ from .work_queue import BaseWorkQueue, WorkQueue
 _NAMES_PER_READ = 32
 
 _Result = TypeVar("_Result")
+_Holder = TypeVar("_Holder", bound=Holder)
 _Session = TypeVar("_Session", bound=BaseSession)
 _Lock = TypeVar("_Lock", bound=BaseLock)
 _Cache = TypeVar("_Cache", bound=BaseCache)
@@ -293,18 +294,22 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
     @run_as_call
     def adopt_lock(self, name: str, session: _Session, timeout: float | None = None) -> Call[_Lock]:
         """Wait until the holder of name calls transfer_to_lease with the lease of session. It ends with session."""
-        encoded_name = encode_key(name)
+        adopt_contender = self._prepare_adoption(encode_key(name), session, AdoptedContender)
+
+        async def adopt_holder(context: Context) -> _Lock:
+            return self._lock_type(self._runtime, await adopt_contender(context), self._request_timeout)
+
+        return prepare_wait(self._context, adopt_holder, name, timeout)
+
+    def _prepare_adoption(
+        self, name: bytes, session: BaseSession, create_contender: AdoptionFactory[_Holder]
+    ) -> Callable[[Context], Awaitable[_Holder]]:
         if not isinstance(session, BaseSession):
             raise TypeError(f"session has the type {type(session).__name__}, expected a result of open_session")
         lease = session._ownership
-
-        async def adopt_contender(context: Context) -> _Lock:
-            if not isinstance(lease, LockLease) or lease.connection.selector is not self._connection.selector:
-                raise ValueError("session is not a result of this client's open_session")
-            contender = await self._registry.adopt_contender(context, lease, encoded_name)
-            return self._lock_type(self._runtime, contender, self._request_timeout)
-
-        return prepare_wait(self._context, adopt_contender, name, timeout)
+        if not isinstance(lease, LockLease) or lease.connection.selector is not self._connection.selector:
+            raise ValueError("session is not a result of this client's open_session")
+        return lambda context: self._registry.adopt_contender(context, lease, name, create_contender)
 
     def get_queue(self, name: str) -> _WorkQueue:
         """Return the work queue name, without a request. It exists while it has an item or a worker."""

@@ -59,17 +59,17 @@ class BaseHolder(BaseSession):
 
         return self._prepare_request(send_transaction)
 
+    @run_as_call
+    def transfer_to_lease(self, lease_id: int) -> Call[None]:
+        """Pass it and its token to the session with lease_id, for adopt_lock or adopt_job. Stop the work first.
+
+        That closes this object. So does OutcomeUnknownError, after which it is transferred or released.
+        """
+        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id))
+
 
 class BaseLock(BaseHolder):
     """A held lock, until close. It excludes etcd's queued locks (NAME/<lease>) and try-locks (the key NAME)."""
-
-    @run_as_call
-    def transfer_to_lease(self, lease_id: int) -> Call[None]:
-        """Give the lock and its token to the session with lease_id, for Client.adopt_lock. The work must have stopped.
-
-        That closes this object. So does OutcomeUnknownError, after which the lock is transferred or released.
-        """
-        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id))
 
     @run_as_call
     def proclaim_value(self, value: bytes | str) -> Call[None]:

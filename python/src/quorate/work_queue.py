@@ -15,10 +15,10 @@ from ._interface import BlockingInterface, BlockingResource, Call, Interface, Re
 from ._link import COORDINATION_SERVICE
 from ._outcome import is_compaction
 from ._runtime import Runtime
-from ._worker import Worker
+from ._worker import AdoptedWorker, Worker, raise_if_fence_failed
 from .errors import ClosedError, LockHeldError, RequestError
 from .lock import BaseHolder
-from .session import Session
+from .session import BaseSession, Session
 from .transactions import Delete, Put, decode_key, encode_key, encode_operation, encode_value
 
 if TYPE_CHECKING:
@@ -181,14 +181,20 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
 
     @run_as_call
     def submit_items(
-        self, *items: Item | bytes | str, max_attempts: int = 10, dead_letter_prefix: str = ""
+        self,
+        *items: Item | bytes | str,
+        max_attempts: int = 10,
+        dead_letter_prefix: str = "",
+        fences: Iterable[BaseHolder] = (),
     ) -> Call[list[Submission]]:
         """Add up to 128 items in one change. An unanswered attempt is repeated, and adds no item twice.
 
         An item that is returned max_attempts times moves to dead_letter_prefix + ID, by default NAME/dead/ID.
+        Unless all locks in fences are still held, add nothing and raise LockLostError.
         """
         if max_attempts < 1:
             raise ValueError(f"max_attempts is {max_attempts}, expected at least 1")
+        holders = list(fences)
         listed = [item if isinstance(item, Item) else Item(item) for item in items]
         request = coordination.SubmitRequest(
             name=self._encoded_name,
@@ -202,10 +208,12 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             ],
             max_attempts=max_attempts,
             dead_letter_prefix=encode_value(dead_letter_prefix),
+            fences=[fence for holder in holders for fence in _get_fences(holder)],
         )
 
         async def send_submission(context: Context) -> list[Submission]:
-            response = await self._send_submission(context, request, has_known_ids=any(item.id for item in listed))
+            has_known_ids = any(item.id for item in listed)
+            response = await self._send_submission(context, request, holders, has_known_ids)
             duplicate_indexes = {index for index in response.duplicate_indexes if listed[index].id}
             return [
                 Submission(decode_key(item.id), index in duplicate_indexes) for index, item in enumerate(request.items)
@@ -231,15 +239,28 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
 
         return Call(self._client._context, claim_free_item, _return_unused_job, self._client._request_timeout)
 
+    @run_as_call
+    def adopt_job(self, session: BaseSession, timeout: float | None = None) -> Call[_Job]:
+        """Wait until a worker calls transfer_to_lease with the lease of session. The job ends with session."""
+        adopt_contender = self._client._prepare_adoption(self._encoded_name, session, AdoptedWorker)
+
+        async def adopt_worker(context: Context) -> _Job:
+            return self._job_type(self._runtime, await adopt_contender(context), self._client._request_timeout)
+
+        return prepare_wait(self._client._context, adopt_worker, self.name, timeout)
+
     def iterate_jobs(self) -> _Iterator:
         """Return an iterator that waits for one job after the other, until it or the client is closed."""
         return self._iterator_type(self)
 
     async def _send_submission(
-        self, context: Context, request: coordination.SubmitRequest, has_known_ids: bool
+        self, context: Context, request: coordination.SubmitRequest, holders: list[BaseHolder], has_known_ids: bool
     ) -> coordination.SubmitResponse:
         """since_revision precedes the first attempt. A recent one lets the caller reuse the ID of a completed item."""
         connection = self._client._bind_connection()
+        for holder in holders:
+            # Its token would mean nothing in a later cluster.
+            holder._contender.cluster_context.raise_if_ended()
         needs_read = has_known_ids
         while True:
             if needs_read:
@@ -250,6 +271,7 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
                 method = COORDINATION_SERVICE + "Submit"
                 return await connection.send_idempotent_write(context, method, request, coordination.SubmitResponse)
             except RequestError as error:
+                raise_if_fence_failed(error)
                 if not is_compaction(error):
                     raise
             needs_read = True
