@@ -33,6 +33,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} has a lasting problem, such as a certificate near its expiry. `quorate status` gives the next action."
+      - alert: QuorateSpareLost
+        expr: max by (job) (quorate_cluster_spares) < max by (job) (max_over_time(quorate_cluster_spares[1d]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A spare of {{ $labels.job }} has replaced a dead voter, or has failed. `quorate status` shows which. Add another."
       - alert: QuorateFrequentElections
         expr: max by (job) (increase(quorate_leader_changes_total[15m])) > 4
         labels: {severity: warning}

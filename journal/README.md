@@ -7,6 +7,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 |---|---|---|
 | Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
 | | [membership-floor](membership-floor.md) | Keeping an earlier membership from deciding an election or a removal |
+| | [spares](spares.md) | Replacing a dead voter without an operator |
 | | [slow-commits](slow-commits.md) | Log time, repair and elections on a slow network; a stalled apply stage |
 | | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
 | | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |

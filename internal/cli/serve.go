@@ -58,6 +58,8 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
 	addZoneFlag(flags, &config.Zone)
 	flags.Var((*zoneFlag)(&config.LeaderZone), "leader-zone", "zone whose replicas lead while one of them is healthy")
+	flags.BoolVar(&config.IsSpare, "spare", false, "while this replica is a learner, let the leader promote it in place of a dead voter")
+	flags.DurationVar(&config.SpareDelay, "spare-delay", 5*time.Minute, "time for which a voter must be dead, and this --spare be up, before the replacement")
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "longest silence of the leader before an election; a majority can replace it after a fifth of that")

@@ -128,6 +128,9 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.Problems = []string{"unreachable: " + status.Convert(err).Message()}
 				row.Tasks = requestTasks(ctx, admin.client, member)
 			}
+			if row.IsSpare() {
+				row.Role = "spare"
+			}
 			if row.isStarting() {
 				row.Problems = []string{"not serving yet"}
 			}
@@ -159,6 +162,9 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 			row.Problems = append(slices.Clip(row.Problems), "slow")
 		}
 		state := append([]string{cmp.Or(strings.Join(row.Problems, "; "), "ok")}, row.Tasks...)
+		if row.ReplacedName != "" {
+			state = append(state, "replaced "+quoteUnprintable([]byte(row.ReplacedName)))
+		}
 		figures := "-\t-\t-\t-"
 		if row.IsReachable {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%s of %s", row.Term, row.Revision, highestIndex-row.AppliedIndex, formatBytes(row.DataBytes), formatBytes(row.QuotaBytes))
@@ -183,7 +189,7 @@ func evaluateStatuses(statuses []memberStatus) health.Verdict {
 			problems := slices.DeleteFunc(slices.Clone(row.Problems), func(problem string) bool { return strings.HasSuffix(problem, pb.AlarmType_NOSPACE.String()) })
 			members[index].Report = health.Report{
 				Problem: strings.Join(problems, "; "), DataBytes: row.DataBytes, QuotaBytes: row.QuotaBytes, Certificates: row.Certificates, Placement: row.Placement,
-				History: row.History,
+				History: row.History, SpareReport: row.SpareReport,
 			}
 		}
 		if len(row.Problems) == 0 {

@@ -13,6 +13,8 @@ type leaderState struct {
 	// lastVerificationIndex is this term's latest verification entry. Appends carry the verifications until the peer has saved it.
 	lastVerificationIndex uint64
 	electionTime          time.Duration
+	// electionRunTime is the probeState.runTime at electionTime.
+	electionRunTime time.Duration
 	// predecessorLogTime is this term's minimum of EstimateLogTime. It affects no entry.
 	predecessorLogTime time.Duration
 
@@ -32,6 +34,9 @@ type leaderState struct {
 	applyProgressTime time.Duration
 	// blockingDeadline, if not zero, is when this leader makes way for a majority without stalled disks.
 	blockingDeadline time.Duration
+
+	// quorumCheck precedes the next step of a replacement by a spare.
+	quorumCheck quorumCheck
 
 	transferTarget   MemberID
 	transferDeadline time.Duration
@@ -57,6 +62,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	n.leader = leaderState{
 		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, applyProgressTime: n.now.Boot,
 		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{}, predecessorLogTime: n.estimatePredecessorLogTime(),
+		electionRunTime: n.probes.runTime,
 	}
 	n.addMissingPeers()
 	for _, peer := range n.leader.peers {
@@ -100,6 +106,7 @@ func (n *Node) flushLeader() {
 		l.round++
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
+	n.advanceReplacement()
 	n.updateThrottling()
 	for _, peer := range l.peers {
 		n.replicateLog(peer)

@@ -1,6 +1,9 @@
 package raft
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // MemberID identifies a member within a cluster. Zero means no member.
 type MemberID uint64
@@ -16,6 +19,27 @@ type Member struct {
 	IsPromotionPending bool `json:"isPromotionPending,omitempty"`
 	// InitialVersion, on a founding member, is the cluster version from the log's first entry on. A Node only stores it.
 	InitialVersion uint32 `json:"initialVersion,omitempty"`
+
+	// Zone is the failure domain that the member has published, or "".
+	Zone string `json:"zone,omitempty"`
+	// SpareDelay, if positive, makes a learner a spare, which replaces a voter that has been silent for that long.
+	SpareDelay time.Duration `json:"spareDelay,omitempty"`
+	// ReplacedID, on a former spare, is a voter that the leader has yet to remove. At most one member has it.
+	ReplacedID MemberID `json:"replacedID,omitempty"`
+	// ReplacedName, on a former spare, is the name of the voter that it replaced.
+	ReplacedName string `json:"replacedName,omitempty"`
+}
+
+// IsSpare reports whether the leader may promote the member in place of a dead voter.
+func (m Member) IsSpare() bool { return m.SpareDelay > 0 }
+
+// ApplySettings returns m with the Zone and SpareDelay of settings. Only a learner that awaits no promotion becomes a spare.
+func (m Member) ApplySettings(settings Member) Member {
+	m.Zone = settings.Zone
+	if m.IsLearner && !m.IsPromotionPending {
+		m.SpareDelay = settings.SpareDelay
+	}
+	return m
 }
 
 // Membership is an immutable list of members.

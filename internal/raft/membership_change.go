@@ -21,6 +21,8 @@ const (
 	ChangeUpdate
 	// ChangeRemove removes Member.ID.
 	ChangeRemove
+	// ChangeSettings applies Member.ApplySettings to Member.ID. Leaders of release 0.4 refuse it.
+	ChangeSettings
 )
 
 // MembershipChange is a request to change one member.
@@ -93,6 +95,11 @@ func (n *Node) decideChange(encodedChange []byte) ChangeOutcome {
 	if json.Unmarshal(encodedChange, &change) != nil || change.Member.ID == 0 {
 		return ChangeOutcome{Error: ErrChangeMalformed}
 	}
+	return n.validateChange(change)
+}
+
+// validateChange returns the membership after change, or the reason for which it is unsafe now.
+func (n *Node) validateChange(change MembershipChange) ChangeOutcome {
 	// Majorities of consecutive memberships intersect only if changes commit one at a time.
 	if n.log.getMembershipIndex() > n.commitIndex {
 		return ChangeOutcome{Error: ErrChangeInProgress}
@@ -133,16 +140,21 @@ func (n *Node) checkAllVotersCurrent() ChangeError {
 	return ""
 }
 
-// promotePendingLearners proposes, under the zero ProposalID, a promotion that would be accepted.
+// promotePendingLearners appends a promotion that would be accepted.
 func (n *Node) promotePendingLearners() {
 	for _, member := range n.log.getMembership() {
 		if !member.IsPromotionPending || n.leader.transferTarget != 0 || !n.isHealthy(member.ID) {
 			continue
 		}
-		if outcome := n.decideChange(EncodeChange(MembershipChange{Kind: ChangePromote, Member: member})); outcome.Error == "" {
-			n.appendOwnEntry(EntryMembership, appendJSON(make([]byte, proposalHeaderBytes), outcome))
+		if outcome := n.validateChange(MembershipChange{Kind: ChangePromote, Member: member}); outcome.Error == "" {
+			n.appendOwnChange(outcome)
 		}
 	}
+}
+
+// appendOwnChange appends an accepted change under the zero ProposalID.
+func (n *Node) appendOwnChange(outcome ChangeOutcome) {
+	n.appendOwnEntry(EntryMembership, appendJSON(make([]byte, proposalHeaderBytes), outcome))
 }
 
 func applyChange(current Membership, change MembershipChange) (Membership, ChangeError) {
@@ -179,6 +191,9 @@ func applyChange(current Membership, change MembershipChange) (Membership, Chang
 			return nil, ErrNotLearner
 		}
 		changed[index].IsLearner, changed[index].IsPromotionPending = false, false
+		changed[index].SpareDelay = 0
+	case ChangeSettings:
+		changed[index] = changed[index].ApplySettings(member)
 	case ChangeUpdate:
 		target := &changed[index]
 		target.Name = cmp.Or(member.Name, target.Name)
@@ -186,6 +201,12 @@ func applyChange(current Membership, change MembershipChange) (Membership, Chang
 		target.ClientAddress = cmp.Or(member.ClientAddress, target.ClientAddress)
 	case ChangeRemove:
 		changed = slices.Delete(changed, index, index+1)
+		// The removal of any voter restores the number of voters, and so ends a replacement.
+		if !current[index].IsLearner {
+			for position := range changed {
+				changed[position].ReplacedID = 0
+			}
+		}
 	default:
 		return nil, ErrChangeMalformed
 	}

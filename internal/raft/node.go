@@ -81,6 +81,7 @@ type Node struct {
 	verifiedGeneration generation
 	isReplaced         bool
 	isShuttingDown     bool
+	isUpgrading        bool
 
 	log         memoryLog
 	commitBound CommitBound

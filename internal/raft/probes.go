@@ -52,6 +52,8 @@ type peerLink struct {
 	sendTime, receiveTime time.Duration
 	// These are the probeState.runTime of the latest probe, and of the latest evidence that probes pass in both directions.
 	receiveRunTime, contactTime time.Duration
+	// connectRunTime is the probeState.runTime of the first probe after a restart of the peer or a silence of getTimeScale.
+	connectRunTime time.Duration
 	// roundTripTime rises like a moving average and falls at once, so it follows a standing queue and not a burst.
 	roundTripTime, lossDelay time.Duration
 	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
@@ -136,9 +138,12 @@ func (n *Node) handleProbe(m *Message) {
 		return
 	}
 	if m.Incarnation != link.incarnation {
-		*link = peerLink{id: m.From, incarnation: m.Incarnation, contactTime: link.contactTime}
+		*link = peerLink{id: m.From, incarnation: m.Incarnation, contactTime: link.contactTime, connectRunTime: n.probes.runTime}
 	}
 	if m.SendTime >= link.sendTime {
+		if n.probes.runTime-link.receiveRunTime >= n.getTimeScale() {
+			link.connectRunTime = n.probes.runTime
+		}
 		link.probe, link.isVerified, link.sendTime, link.receiveTime = m.Probe, m.IsVerified, m.SendTime, n.now.Boot
 		link.receiveRunTime = n.probes.runTime
 	}

@@ -251,6 +251,7 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	for _, record := range m.log.memberships {
 		e.addNumbers(record.index, uint64(collectVoters(record.membership)), uint64(len(record.membership)))
 	}
+	e.addSpares(m)
 	for _, verification := range m.verifications {
 		e.addNumbers(uint64(verification.ID), verification.Term, verification.Index, verification.CampaignTerm, verification.VerificationCount)
 	}

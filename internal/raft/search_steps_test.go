@@ -18,6 +18,7 @@ const (
 	stepWrite        stepKind = "proposes a write"
 	stepTransfer     stepKind = "transfers its leadership to"
 	stepRemove       stepKind = "removes"
+	stepReplace      stepKind = "gives a spare the vote of"
 	stepPromote      stepKind = "promotes"
 	stepRestart      stepKind = "restarts"
 	stepReboot       stepKind = "reboots"
@@ -107,6 +108,9 @@ func (s *searchState) listStepsWithoutSwap() []searchStep {
 				if s.isLossTolerated(0, 1) {
 					addExchanges(searchStep{id: id, kind: stepRemove, argument: member.ID, isDiskSlow: isDiskSlow})
 				}
+				if member.ID != id && slices.ContainsFunc(m.log.getMembership(), Member.IsSpare) {
+					addExchanges(searchStep{id: id, kind: stepReplace, argument: member.ID, isDiskSlow: isDiskSlow})
+				}
 				if member.ID != id && !isDiskSlow {
 					addExchanges(searchStep{id: id, kind: stepTransfer, argument: member.ID})
 				}
@@ -182,6 +186,8 @@ func (s *searchState) beginStep(step searchStep) {
 		m.proposeChange(ChangeRemove, step.argument)
 	case stepPromote:
 		m.proposeChange(ChangePromote, step.argument)
+	case stepReplace:
+		m.markVoterDead(step.argument)
 	case stepRestart:
 		s.restartProcess(m)
 	case stepReboot:

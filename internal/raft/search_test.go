@@ -22,6 +22,8 @@ type searchRoot struct {
 	removedID      MemberID
 	promotionCount int
 	extraDepth     int
+	// hasSpares makes the joiners spares.
+	hasSpares bool
 	// replacement, if set, finally gives the last member a second machine.
 	replacement *searchReplacement
 }
@@ -34,6 +36,9 @@ var searchRoots = []searchRoot{
 	{name: "3 voters after 1", initialVoterCount: 2, joinerCount: 2, removedID: 2, promotionCount: 2},
 	{name: "4 voters and a learner", initialVoterCount: 4, joinerCount: 1, extraDepth: -1},
 	{name: "5 voters after 2", initialVoterCount: 2, joinerCount: 3, promotionCount: 3, extraDepth: -1},
+	{name: "3 voters and a spare", initialVoterCount: 3, joinerCount: 1, hasSpares: true},
+	{name: "3 voters and 2 spares", initialVoterCount: 3, joinerCount: 2, hasSpares: true, extraDepth: -1},
+	{name: "4 voters and a spare", initialVoterCount: 4, joinerCount: 1, hasSpares: true, extraDepth: -1},
 	{name: "3 voters, 1 being replaced", initialVoterCount: 3, replacement: &searchReplacement{}},
 	{name: "3 voters, 1 replaced", initialVoterCount: 3, replacement: &searchReplacement{isVerified: true}},
 	{name: "3 voters, 1 with a witness replaced", initialVoterCount: 3, replacement: &searchReplacement{isVerified: true, hasWitness: true}},
@@ -58,6 +63,9 @@ func (root searchRoot) buildState(useLeaderLease bool) *searchState {
 		s.runUntilIdle(s.getAllNodes())
 		s.addMachine(useLeaderLease)
 		runStep(searchStep{id: 1, kind: stepHeartbeat})
+		if root.hasSpares {
+			s.makeSpare(MemberID(len(s.machines)))
+		}
 	}
 	expectedVoterCount := root.initialVoterCount + root.promotionCount
 	if root.removedID != 0 {
@@ -129,6 +137,7 @@ func (r *searcher) exploreStep(parent *searchState, step searchStep, remainingDe
 			r.stateCount.Add(1)
 			s.checkReads(&r.scratch)
 			s.checkDeposedLeaders(&r.scratch)
+			s.checkReplacementCompletes(&r.scratch)
 		}
 		if isDeeper {
 			s.checkAvailability(&r.scratch)

@@ -93,6 +93,9 @@ type Config struct {
 	// ObserveMembership, if set, is called after the membership or the commit bound has changed, before any message that follows from it.
 	ObserveMembership func(raft.LogSummary)
 
+	// HasNewerPeer, if set, reports whether a member runs a release with a later cluster version. It must not block.
+	HasNewerPeer func(raft.Membership) bool
+
 	// MinServedVersion is the cluster version below which IsVerified is false. Older logs still replay and commit.
 	MinServedVersion fsm.Version
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/wal"
 )
@@ -20,6 +21,8 @@ const minBackgroundBytes = 128 << 10
 type consensusStage struct {
 	*pipeline
 	log *wal.Log
+	// getVersion returns the applied cluster version.
+	getVersion func() fsm.Version
 	// flushDelay is the time until the next step is due, or zero.
 	flushDelay atomic.Int64
 	// idleDelay is the latest result of node.GetIdleDelay.
@@ -210,6 +213,7 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 	}
 	c.expireReads(now)
 	c.logSlowness()
+	c.node.SetUpgrading(c.isUpgrading())
 	c.proposer.failTimedOut(c.node, c.config.Transport, now)
 	c.enqueueApplyTask(applyTask{})
 	c.signalStage(StageSnapshot)
@@ -220,6 +224,7 @@ func (c *consensusStage) publishMembership() {
 	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) && c.node.GetCommitBound() == c.commitBound {
 		return
 	}
+	c.logReplacements(committed)
 	c.committedMembership, c.latestMembership, c.commitBound = committed, latest, c.node.GetCommitBound()
 	if c.config.ObserveMembership != nil {
 		c.config.ObserveMembership(c.node.SummarizeLog())

@@ -75,6 +75,21 @@ func (a *applyStage) publishMembership(entry *raft.Entry, outcome raft.ChangeOut
 	return nil
 }
 
+// isUpgrading reports whether some member supports a later cluster version than the applied one.
+func (c *consensusStage) isUpgrading() bool {
+	return c.getVersion() < fsm.NewestVersion || (c.config.HasNewerPeer != nil && c.config.HasNewerPeer(c.latestMembership))
+}
+
+// logReplacements logs each spare that has begun to replace a voter since committedMembership.
+func (c *consensusStage) logReplacements(committed raft.Membership) {
+	for _, member := range committed {
+		previous, _ := c.committedMembership.FindMember(member.ID)
+		if previous.IsSpare() && member.ReplacedName != "" {
+			c.config.Logger.Warn("a spare replaces a dead voter", "spare", member.Name, "voter", member.ReplacedName)
+		}
+	}
+}
+
 // StartTransfer starts to move leadership to target, or to the best voter if target is zero.
 func (r *Replica) StartTransfer(target raft.MemberID) error {
 	r.consensus.mutex.Lock()

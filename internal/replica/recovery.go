@@ -100,6 +100,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	if !state.IsVerified {
 		state.DataLoss = disk.findDataLoss(record.DataLoss, config.Witness)
 	}
+	r.consensus.getVersion = r.apply.machine.GetVersion
 	r.consensus.node = raft.NewNode(raft.Config{
 		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
 		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,

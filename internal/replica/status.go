@@ -19,6 +19,8 @@ type Status struct {
 	Membership raft.Membership
 	// Peers is empty unless this replica leads.
 	Peers []raft.PeerStatus
+	// Replacement is zero unless this replica leads.
+	Replacement raft.Replacement
 	// LeaderChangeCount counts the leaders that this process has seen.
 	LeaderChangeCount uint64
 }
@@ -32,6 +34,7 @@ func (r *Replica) GetStatus() Status {
 		Status: r.consensus.node.GetStatus(), ClusterID: r.config.ClusterID, MemberID: r.config.MemberID,
 		AppliedIndex: appliedIndex, IsAvailable: r.IsAvailable(), Membership: *r.appliedMembership.Load(),
 		Peers: r.consensus.node.ListPeers(), LeaderChangeCount: r.consensus.leaderChangeCount, DelayStatus: r.consensus.node.GetDelayStatus(),
+		Replacement: r.consensus.node.GetReplacement(),
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	minElectionTimeout = 50 * time.Millisecond
 	maxElectionTimeout = time.Minute
+	// minSpareDelayFactor times the election timeout exceeds the time that a peer needs to reconnect.
+	minSpareDelayFactor = 3
 )
 
 // Config holds the flags of `quorate serve`, which docs/configuration.md describes.
@@ -30,6 +32,9 @@ type Config struct {
 	DataDirectory    string
 	WitnessDirectory string
 	Zone, LeaderZone string
+	// IsSpare lets this learner replace a voter that has been dead for SpareDelay.
+	IsSpare    bool
+	SpareDelay time.Duration
 	// AmbiguousContenders is empty or fsm.AmbiguousAsData. It applies only to data below cluster version 4.
 	AmbiguousContenders fsm.AmbiguousChoice
 
@@ -75,6 +80,8 @@ func (c *Config) validateFlags() error {
 		return errors.New("--witness-dir is inside --data-dir, so an old copy of the data directory would pass as current")
 	case c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v, expected %v to %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
+	case c.IsSpare && c.SpareDelay < c.getMinSpareDelay():
+		return fmt.Errorf("--spare-delay is %v, expected at least %v", c.SpareDelay, c.getMinSpareDelay())
 	case c.LeaderZone != "" && c.Zone == "":
 		return errors.New("--leader-zone is set, so this replica needs a --zone")
 	case c.WatchStallTimeout <= 0 || c.WatchProgressInterval <= 0 || c.TokenTTL <= 0:
@@ -93,6 +100,10 @@ func (c *Config) validateFlags() error {
 		return fmt.Errorf("--listen-peer: %w", err)
 	}
 	return nil
+}
+
+func (c *Config) getMinSpareDelay() time.Duration {
+	return minSpareDelayFactor * max(c.ElectionTimeout, time.Second)
 }
 
 // requiresAuth reports whether only passwords protect the client port from other machines.

@@ -28,6 +28,7 @@ import (
 	"quorate/internal/service/admin"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
@@ -214,6 +215,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		ObserveSync:           s.syncLatency.Observe,
 		ObserveInstall:        memory.ScheduleRelease,
 		ObserveMembership:     s.recordMembership,
+		HasNewerPeer:          s.transport.HasNewerPeer,
 	})
 	return err
 }
@@ -287,6 +289,7 @@ func (s *server) serveClients(ctx context.Context) error {
 		return err
 	})
 	go s.publishMember(ctx)
+	go s.publishSettings(ctx)
 	status := s.replica.GetStatus()
 	s.config.Logger.Info("serving clients", "address", s.config.ListenClient,
 		"cluster", fmt.Sprintf("%x", status.ClusterID), "member", fmt.Sprintf("%x", status.MemberID))
@@ -334,6 +337,32 @@ func (s *server) publishMember(ctx context.Context) {
 		update.PeerAddress = ""
 		if _, err := s.replica.ChangeMembership(ctx, raft.MembershipChange{Kind: raft.ChangeUpdate, Member: update}); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot publish the name and client address", "error", err)
+		}
+	}
+}
+
+// publishSettings keeps this replica's zone and --spare-delay in the membership current.
+// It waits for the end of an upgrade, because a leader of release 0.4 would drop them.
+func (s *server) publishSettings(ctx context.Context) {
+	settings := raft.Member{ID: s.replica.GetStatus().MemberID, Zone: s.config.Zone}
+	if s.config.IsSpare {
+		settings.SpareDelay = s.config.SpareDelay
+	}
+	for clock.SleepUnlessDone(ctx, 100*time.Millisecond) {
+		if !s.replica.IsAvailable() || s.replica.GetMachine().GetVersion() < fsm.VersionCoordination {
+			continue
+		}
+		membership, _ := s.replica.GetMembersAndLeader()
+		member, isMember := membership.FindMember(settings.ID)
+		if !isMember {
+			continue
+		}
+		if member.ApplySettings(settings) == member {
+			return
+		}
+		_, err := s.replica.ChangeMembership(ctx, raft.MembershipChange{Kind: raft.ChangeSettings, Member: settings})
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot publish --zone and --spare", "error", err)
 		}
 	}
 }

@@ -73,6 +73,8 @@ type checker struct {
 	// version is the highest cluster version that any replica has applied.
 	version fsm.Version
 	logTime logTimeChecker
+	// replacedNames holds the voters that spares have begun to replace.
+	replacedNames map[string]bool
 	// minVoterCount is a lower bound of the voters of every membership so far, committed or not.
 	minVoterCount int
 	// acknowledgedIndexes holds the highest committed index that each node has reported as saved.
@@ -84,6 +86,7 @@ func newChecker(c *cluster) checker {
 		cluster: c, history: history{revisions: make([][]change, 2), keys: map[string][]change{}},
 		writes: map[string]*write{}, leases: map[int64]*leaseRecord{}, releasedTokens: map[int64]bool{},
 		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, partialHashes: map[uint64]uint64{}, minVoterCount: c.config.replicaCount,
+		replacedNames:      map[string]bool{},
 		commitBoundMessage: raft.Message{Type: raft.MessageCommitBound},
 		lockRecord:         lockcheck.Record{Names: lockNames},
 	}
@@ -167,11 +170,12 @@ func (k *checker) recordMembership(membership raft.Membership) {
 			voterIDs = append(voterIDs, member.ID)
 		}
 	}
+	k.checkReplacements(membership)
 	k.membership, k.voterSets = membership, append(k.voterSets, voterIDs)
 }
 
 func (k *checker) checkRemoval(n *node) {
-	if !k.cluster.getNode(n.id).isRemovalRequested {
+	if !k.cluster.getNode(n.id).isRemovalRequested && !k.cluster.isReplacedBySpare(n.id) {
 		reportViolation(checkerLiveness, "n%d stopped as removed, which nobody requested", n.id)
 	}
 }

@@ -46,6 +46,8 @@ type clusterConfig struct {
 	hasPrimitives bool
 	// hasReplacements adds the fault that runs two processes of one member.
 	hasReplacements bool
+	// hasSpares adds spares and long outages of single members. Only the leader then removes members.
+	hasSpares bool
 	// schedules holds those between which each process switches. Without any, it keeps the initial one.
 	schedules []replica.Schedule
 }

@@ -68,6 +68,9 @@ func (f *faultInjector) startFaults(duration time.Duration) {
 	if c.config.hasReplacements {
 		f.kinds = append(f.kinds, slices.Repeat([]faultKind{{"second process", (*faultInjector).duplicateMember}}, 1+len(f.kinds)/2)...)
 	}
+	if c.config.hasSpares {
+		f.kinds = append(f.kinds, slices.Repeat([]faultKind{{"long outage", (*faultInjector).startOutage}}, 1+len(f.kinds)/8)...)
+	}
 	w := &c.network
 	w.maxDelay, w.isOrdered = drawElement(c.random, time.Millisecond, timeout/100, timeout/20), c.drawChance(0.5)
 	w.lossRate, w.duplicationRate = drawElement(c.random, 0, 0, 0.01, 0.15), drawElement(c.random, 0, 0.05)
@@ -88,6 +91,9 @@ func (f *faultInjector) startFaults(duration time.Duration) {
 		return actionDeliver
 	}
 	f.scheduleFault()
+	if c.config.hasSpares {
+		f.interruptReplacements()
+	}
 }
 
 func (f *faultInjector) drawFaultDuration() time.Duration {

@@ -31,7 +31,7 @@ func (f *faultInjector) changeMembership(target *node) {
 	case choice < 4 && len(f.nodes) < maxNodeCount:
 		change = raft.MembershipChange{Kind: raft.ChangeAdd, Member: f.addJoiner()}
 		change.Member.IsLearner = f.drawChance(0.7)
-	case choice < 9 && f.isWithinFaultModel(nil, 1):
+	case choice < 9 && !f.config.hasSpares && f.isWithinFaultModel(nil, 1):
 		change.Kind = raft.ChangeRemove
 	}
 	f.proposeChange(proposer, change)

@@ -28,6 +28,8 @@ var errProcessDied = errors.New("simulated process death")
 
 // node is a machine: a disk, a witness, clocks and at most one replica process.
 type node struct {
+	// outageEndTime is the time before which the process does not start.
+	outageEndTime     time.Duration
 	cluster           *cluster
 	id                raft.MemberID
 	initialMembership raft.Membership
@@ -164,7 +166,7 @@ func (n *node) isLeader() bool { return n.isRunning() && n.replica.GetStatus().L
 
 // startProcess does nothing if the process runs, or the member was removed or has not joined yet.
 func (n *node) startProcess() {
-	if n.isRunning() || n.isRetired || n.initialMembership == nil {
+	if n.isRunning() || n.isRetired || n.initialMembership == nil || n.cluster.now < n.outageEndTime {
 		return
 	}
 	c, config := n.cluster, &n.cluster.config

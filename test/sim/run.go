@@ -19,6 +19,8 @@ const (
 	// livenessTimeout bounds each step of the recovery once all faults have ended.
 	livenessTimeout = 30 * time.Second
 	pollInterval    = 50 * time.Millisecond
+	// The seeds from firstSpareSeed on set clusterConfig.hasSpares. Their offset from it selects among the other ranges.
+	firstSpareSeed = 1_000_000_000_000
 	// The seeds from firstLargeValueSeed on set clusterConfig.hasLargeValues.
 	firstLargeValueSeed = 1_000_000_000
 	// The seeds from firstReplacementSeed up to firstLargeValueSeed set clusterConfig.hasReplacements.
@@ -62,6 +64,12 @@ func drawValuePadding(random *rand.Rand) string {
 func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := drawConfig(random)
+	if seed >= firstSpareSeed {
+		seed -= firstSpareSeed
+		config.hasSpares = true
+		config.replicaCount = max(config.replicaCount, 3)
+		config.initialVersion = drawElement(random, config.initialVersion, fsm.NewestVersion, fsm.NewestVersion)
+	}
 	if seed >= firstLargeValueSeed {
 		config.hasLargeValues, config.initialVersion = true, drawElement(random, config.initialVersion, fsm.NewestVersion)
 		config.snapshotLogBytes, config.historyBytes = drawElement[int64](random, 1, 4)*segmentBytes, drawElement[int64](random, 2, 8)*segmentBytes
@@ -96,7 +104,10 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		}
 		c.scheduleOperator()
 		// Random changes alone rarely leave an earlier membership whose voters are a minority of the current ones.
-		if c.drawChance(0.1) {
+		if config.hasSpares {
+			faults.addSpares()
+			duration *= 2
+		} else if c.drawChance(0.1) {
 			c.startProcesses()
 			faults.resizeCluster(drawElement(random, 1, 2))
 			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
@@ -121,6 +132,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		c.runFor(duration)
 		faults.stopFaults()
 		c.checkRecovery()
+		if config.hasSpares {
+			c.checkReplacementsComplete()
+		}
 		finishLockClients()
 		if config.hasPrimitives {
 			c.drainQueues()

@@ -41,6 +41,7 @@ type VersionInfo struct {
 	Certificates []health.Certificate `json:"certificates,omitempty"`
 	health.Placement
 	health.History
+	health.SpareReport
 }
 
 // GetPlacement returns the replica's zone and its delay to the others.
@@ -66,6 +67,7 @@ func (s *Service) RegisterVersion(router *rpc.Router, promises PromiseCollector,
 		return VersionInfo{
 			Release: version.GetRelease(), ClusterVersion: s.node.Machine.GetVersion(), SupportedVersion: fsm.NewestVersion,
 			PromisedVersion: promisedVersion, Certificates: listCertificates(), Placement: s.GetPlacement(), History: s.GetHistory(),
+			SpareReport: s.GetSpareReport(),
 		}, nil
 	}
 	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ VersionRequest) (VersionInfo, error) {

@@ -52,6 +52,7 @@ func DescribeCertificate(flag string, notBefore, notAfter, now time.Time) Certif
 type Report struct {
 	Placement
 	History
+	SpareReport
 	// Problem is the reason why the replica serves no consistent request, or "".
 	Problem      string        `json:"problem"`
 	DataBytes    int64         `json:"dataBytes"`
@@ -86,6 +87,8 @@ type Verdict struct {
 	FailureTolerance int `json:"failure_tolerance"`
 	// CriticalZoneCount is the number of zones whose loss would lose the quorum.
 	CriticalZoneCount int `json:"critical_zones,omitempty"`
+	// SpareCount is the number of spares that serve.
+	SpareCount int `json:"spares,omitempty"`
 	// QuotaRatio is the highest share of --quota that a member uses.
 	QuotaRatio float64 `json:"quota_ratio"`
 	// Problems starts with the most urgent one, whose Action is the operator's next.
@@ -126,6 +129,9 @@ func EvaluateMembers(members []Member) Verdict {
 	verdict.FailureTolerance, verdict.Problems = max(servingCount-quorumSize, 0), mergeFindings(findings)
 	zoneWarnings := listCriticalZones(members, servingCount, quorumSize)
 	verdict.Warnings, verdict.CriticalZoneCount = slices.Concat(listRestoreDelay(members), listSlowMembers(members), zoneWarnings), len(zoneWarnings)
+	spareCount, spareWarnings := inspectSpares(members)
+	verdict.SpareCount = spareCount
+	verdict.Warnings = append(spareWarnings, verdict.Warnings...)
 	switch {
 	case reachableCount < quorumSize:
 		verdict.State, verdict.Summary = Unavailable, fmt.Sprintf("only %d of %d voters are reachable; a majority needs %d more", reachableCount, voterCount, quorumSize-reachableCount)
@@ -141,6 +147,7 @@ func EvaluateMembers(members []Member) Verdict {
 		verdict.State, verdict.Summary = Healthy, fmt.Sprintf("%d of %d voters serve", servingCount, voterCount)
 	}
 	verdict.Summary += fmt.Sprintf("; tolerates %s; %.0f%% of the quota is used", describeTolerance(verdict.FailureTolerance), 100*verdict.QuotaRatio)
+	verdict.Summary += describeSpareCount(spareCount)
 	return verdict
 }
 

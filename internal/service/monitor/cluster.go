@@ -69,6 +69,7 @@ func (m *monitor) encodeReport() json.RawMessage {
 		Health: health.Report{
 			Problem: m.Backend.Node.DescribeProblem(), DataBytes: m.Replica.GetMachine().GetDataBytes(), QuotaBytes: m.QuotaBytes, Certificates: m.ListCertificates(),
 			Placement: m.Backend.Admin.GetPlacement(), History: m.Backend.Admin.GetHistory(),
+			SpareReport: m.Backend.Admin.GetSpareReport(),
 		},
 		AppliedIndex: m.Replica.GetStatus().AppliedIndex, UptimeSeconds: clock.ReadMonotonic().Seconds(), OperationCounts: counts,
 	})

@@ -54,6 +54,7 @@ func (m *monitor) collectConsensus(w metricWriter) {
 	w.writeFlag("is_available", "Whether a read barrier succeeded within three election timeouts.", status.IsAvailable, nil)
 	w.writeCounter("leader_changes_total", "Elected leaders that this process has seen.", status.LeaderChangeCount, nil)
 	w.writeGauge("quorum_delay_seconds", "Round trip to the nearest majority, or the penalty for lost packets or stalls.", status.QuorumDelay.Seconds(), nil)
+	w.writeFlag("spare_replacement_pending", "Whether this leader plans to replace a silent voter by a spare.", status.Replacement.VoterID != 0, nil)
 	w.writeGauge("raft_term", "Current Raft term.", float64(status.Term), nil)
 	w.writeGauge("raft_commit_index", "Highest log index known to be committed.", float64(status.CommitIndex), nil)
 	w.writeGauge("raft_applied_index", "Highest applied log index.", float64(status.AppliedIndex), nil)
@@ -117,6 +118,7 @@ func (m *monitor) collectHealth(w metricWriter) {
 	for _, member := range view.Members {
 		w.writeFlag("member_slow", "Whether a majority of the voters finds the member slow.", member.IsSlow, prometheus.Labels{"member": member.Name})
 	}
+	w.writeGauge("cluster_spares", "Spares that serve, and so could replace a dead voter.", float64(verdict.SpareCount), nil)
 	w.writeGauge("cluster_critical_zones", "Zones whose loss would lose the quorum.", float64(verdict.CriticalZoneCount), nil)
 	for _, state := range []health.State{health.Healthy, health.Degraded, health.Unavailable} {
 		w.writeFlag("cluster_health", "The verdict on the cluster, as seen from this replica.", verdict.State == state, prometheus.Labels{"state": string(state)})

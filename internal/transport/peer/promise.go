@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/raft"
 	"quorate/internal/transport/netaddr"
@@ -102,8 +103,24 @@ func (t *Transport) adoptPromise(remote hello) error {
 	if err != nil {
 		return err
 	}
+	t.recordSupportedVersion(remote)
 	// The peer may send the entry that raises older data to MinClusterVersion.
 	return t.savePromise(max(remote.PromisedVersion, MinClusterVersion))
+}
+
+func (t *Transport) recordSupportedVersion(remote hello) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.supportedVersions[remote.MemberID] = remote.SupportedVersion
+}
+
+// HasNewerPeer reports whether the latest hello of some member supported a later cluster version than this release.
+func (t *Transport) HasNewerPeer(membership raft.Membership) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(membership, func(member raft.Member) bool {
+		return t.supportedVersions[member.ID] > t.options.SupportedVersion
+	})
 }
 
 func (t *Transport) savePromise(version uint32) error {

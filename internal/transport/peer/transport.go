@@ -110,6 +110,8 @@ type Transport struct {
 	handler    Handler
 	membership raft.Membership
 	removedIDs map[raft.MemberID]bool
+	// supportedVersions holds the SupportedVersion of the latest hello of each member.
+	supportedVersions map[raft.MemberID]uint32
 	// callers holds the hellos of members that dialed in during discovery.
 	callers          map[raft.MemberID]hello
 	incomingSnapshot *connection
@@ -122,14 +124,15 @@ func NewTransport(listener net.Listener, options Options) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		receivers:  receiverSet{epoll: epoll, byToken: map[int32]*receiver{}},
-		options:    options,
-		listener:   listener,
-		processID:  max(rand.Uint64(), 1),
-		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
-		identity:   options.Identity,
-		removedIDs: map[raft.MemberID]bool{},
-		callers:    map[raft.MemberID]hello{},
+		receivers:         receiverSet{epoll: epoll, byToken: map[int32]*receiver{}},
+		options:           options,
+		listener:          listener,
+		processID:         max(rand.Uint64(), 1),
+		refusalLog:        rate.Sometimes{Interval: 10 * time.Second},
+		identity:          options.Identity,
+		removedIDs:        map[raft.MemberID]bool{},
+		supportedVersions: map[raft.MemberID]uint32{},
+		callers:           map[raft.MemberID]hello{},
 	}
 	t.links.Store(&map[raft.MemberID]*link{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())

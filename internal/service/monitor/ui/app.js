@@ -77,6 +77,11 @@ function createMemberStateCell(member) {
   return member.details ? createCell('good', 'serving') : createCell('', 'connected');
 }
 
+function describeRole(member) {
+  if (member.spare_delay_seconds) return 'spare';
+  return member.isLearner ? 'learner' : 'follower';
+}
+
 function showCluster({ members }) {
   const self = members.find((member) => member.isSelf);
   const highestIndex = Math.max(...members.map((member) => member.details?.appliedIndex ?? 0));
@@ -85,7 +90,7 @@ function showCluster({ members }) {
   showContent('replica-name', self?.name ?? '');
   showTable('members', members.map((member) => [
     createCell('', member.name),
-    createCell('', member.isLeader ? createElement('b', {}, 'leader') : member.isLearner ? 'learner' : 'follower'),
+    createCell('', member.isLeader ? createElement('b', {}, 'leader') : describeRole(member), member.replaced ? ` (replaced ${member.replaced})` : ''),
     createMemberStateCell(member),
     createCell('code', createElement('a', { href: `//${member.clientAddress}/ui/` }, member.clientAddress)),
     createCell('code', member.id),
