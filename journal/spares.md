@@ -27,3 +27,6 @@ From three voters, the cluster has four between the steps and needs the spare. I
 The search's first liveness violation was its own. It tried the candidates in turn on one state, and a voter's postponement for the first candidate never expires there.
 
 The random seeds with spares draw no removals by an operator, because their fault model cannot count removals that nobody requested. The search combines the two.
+
+Of the first 2,000 such seeds, 1000000000805 misses the 30 s limit for the recovery. No replacement is due in it, and it fails at the same instant with the leader's replacement code removed.
+It has the smallest window, reordering and syncs of up to 200 ms, like the [earlier misses](simulator.md#liveness-reports-beyond-the-first-2000-seeds).

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"golang.org/x/term"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -95,13 +93,11 @@ func (o *connectionOptions) resolvePassword() error {
 	if o.user == "" || o.password != "" {
 		return nil
 	}
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
+	if !isInputTerminal() {
 		return fmt.Errorf("user %q has no password: set QUORATE_PASSWORD", o.user)
 	}
-	fmt.Fprintf(os.Stderr, "Password for %s: ", o.user)
-	password, err := term.ReadPassword(int(os.Stdin.Fd()))
-	fmt.Fprintln(os.Stderr)
-	o.password = string(password)
+	password, err := promptForPassword(fmt.Sprintf("Password for %s: ", o.user))
+	o.password = password
 	return err
 }
 

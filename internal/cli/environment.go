@@ -16,6 +16,7 @@ const environmentPrefix = "QUORATE_"
 // commandScopedFlags lists, as COMMAND-FLAG, the flags whose name has another meaning in another command.
 // Child processes inherit the environment, so the variable of such a flag includes the command's name.
 var commandScopedFlags = []string{
+	"grant-permission-prefix", "revoke-permission-prefix",
 	"lock-shared", "lock-capacity", "lock-weight", "lock-any", "lock-adopt", "lock-transfer", "submit-id", "submit-lines",
 	"add-by", "lock-now", "lock-force", "remove-force", "serve-ambiguous-contenders", "put-ttl", "del-prefix", "proxy-history-size", "proxy-listen-health", "proxy-pprof", "restore-revision", "import-revision", "export-revision", "trust-disk-witness-dir", "top-sort", "du-sort",
 }

@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newQuotaCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
 		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(), newRevokeCommand(),
+		newUserCommand(), newRoleCommand(), newAuthCommand(),
 	)
 	root.AddCommand(newLockGuardCommand())
 	return root

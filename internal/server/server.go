@@ -249,7 +249,7 @@ func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRe
 
 func (s *server) checkRemoteAccess() error {
 	if s.config.requiresAuth() && !s.replica.GetMachine().GetAuthState().IsEnabled {
-		return errors.New("quorate: this replica has no --trusted-ca-file, so it refuses other machines until `auth enable` has run on its own")
+		return errors.New("quorate: this replica has no --trusted-ca-file, so it refuses other machines until `quorate auth enable` has run on its own")
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func TestSpareReplacesDestroyedLeaderBehindProxies(t *testing.T) {
 	rackProxy := c.StartProxy()
 	hostProxy := c.StartProxyTo([]string{rackProxy.ClientAddress})
 	spare := c.AddReplica("s1")
-	spare.Arguments = append(spare.Arguments, "--spare", "--spare-delay", "6s")
+	spare.Arguments = append(spare.Arguments, "--spare", "--spare-delay", "1h")
 	requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", spare.Name, spare.PeerAddress)
 	spare.Start()
 	getStatus := func() string {
@@ -51,6 +51,12 @@ func TestSpareReplacesDestroyedLeaderBehindProxies(t *testing.T) {
 	countdown := "spare s1 replaces " + dead.Name + " in "
 	waitForOutput(t, countdown, func() string { return string(spare.FetchPage("/ui/cluster")) })
 	waitForOutput(t, countdown, getStatus)
+	waitForOutput(t, "quorate_spare_replacement_pending 1", func() string { return string(c.WaitForLeader().FetchPage("/metrics")) })
+
+	// The long delay kept the countdown visible on a slow machine.
+	spare.Stop()
+	spare.Arguments = append(spare.Arguments, "--spare-delay", "3s")
+	spare.Start()
 	waitForVoters(t, c, c.Replicas)
 	waitForOutput(t, "ok; replaced "+dead.Name, getStatus)
 	waitForOutput(t, "quorate_cluster_spares 0", getMetrics)
