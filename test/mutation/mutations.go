@@ -16,7 +16,7 @@ func selectSchedule(name string) suite {
 }
 
 var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, livenessMutations,
-	slowMachineMutations, sessionMutations, watchMutations, lockMutations, queueMutations, primitiveMutations)
+	slowMachineMutations, sessionMutations, watchMutations, lockMutations, queueMutations, primitiveMutations, spareMutations)
 
 var replicaMutations = []mutation{
 	// Durability

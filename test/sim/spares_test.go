@@ -172,3 +172,17 @@ func TestNextLeaderCompletesReplacement(t *testing.T) {
 		})
 	}
 }
+
+// The third voter still counts as healthy when the replacement is due.
+func TestSpareIgnoresVoterThatHasJustFrozen(t *testing.T) {
+	runSpareScenario(t, 3, func(s *scenario, nodes []*node) {
+		s.addSpare()
+		nodes[1].killProcess()
+		s.waitUntil("the end of the delay", func() bool {
+			replacement := nodes[0].replica.GetStatus().Replacement
+			return replacement.VoterID != 0 && replacement.RemainingDelay < 100*time.Millisecond
+		})
+		s.network.isolateNodes(actionDrop, nodes[2])
+		s.requireSameMembership(2*time.Second, func(int) {})
+	})
+}

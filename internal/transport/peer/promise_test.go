@@ -35,3 +35,17 @@ func TestNoMemberPromisesUnlessEveryDiskWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestOlderReleaseDetectsNewerPeer(t *testing.T) {
+	older, newer := startPair(t, false, func(first, second *testNode) {
+		first.options.SupportedVersion = MinClusterVersion + 1
+		second.options.SupportedVersion = MinClusterVersion + 2
+	})
+	membership := raft.Membership{{ID: 1}, {ID: 2}}
+	if !older.HasNewerPeer(membership) {
+		t.Error("HasNewerPeer is false on the older release, expected true")
+	}
+	if newer.HasNewerPeer(membership) || older.HasNewerPeer(membership[:1]) {
+		t.Error("HasNewerPeer is true on the newer release or after its removal, expected false")
+	}
+}

@@ -67,3 +67,14 @@ tests:
           - {labels: '{alertname="QuorateProxiesDown"}', value: 1}
           - {labels: '{alertname="QuorateProxiesWithoutUpstream"}', value: 1}
           - {labels: '{alertname="QuorateProxiesRefusingCalls"}', value: 1}
+  - name: a used spare is reported until another serves, and a restarted one is not
+    interval: 1m
+    input_series:
+      - {series: 'quorate_cluster_spares{job="quorate",instance="n1"}', values: 1x4 0x1 1x4 0x9 1x5}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 6m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorateSpareLost"}', value: 1}
+      - {expr: ALERTS, eval_time: 25m, exp_samples: []}
