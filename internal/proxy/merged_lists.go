@@ -20,9 +20,9 @@ const (
 	maxTransferSlotTime = time.Second
 )
 
-// listMerger sends one large list upstream for many workers. While a list is unanswered, identical ones wait. The
-// newest of those is then sent, and the others receive its response. All of them were unsent at that time, have the
-// same credentials, and have finished waiting for the proxy's writes. So the response is valid for each.
+// listMerger sends one large list upstream for many workers. While a list is unanswered, identical ones wait.
+// Those that wait when it is sent receive its response. All of them were unsent at that time, have the same
+// credentials, and have finished waiting for the proxy's writes. So the response is valid for each.
 type listMerger struct {
 	mutex sync.Mutex
 	// waiting has an entry for each unanswered list, by the result of buildListKey.
@@ -60,7 +60,19 @@ func (m *listMerger) holdList(c *separateCall) (isHeld bool) {
 	return isHeld
 }
 
-// startNextList follows the start of the response to c, or its failure. It waits for no client to read.
+// mergeWaitingCalls precedes each upstream call of c.
+func (m *listMerger) mergeWaitingCalls(c *separateCall) {
+	if c.listKey == "" {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	c.mergedCalls = append(c.mergedCalls, m.waiting[c.listKey]...)
+	m.waiting[c.listKey] = nil
+}
+
+// startNextList follows the response to c, or its failure. It waits for no client to read. The calls that are still
+// merged with c wait again: sent separately, they would multiply the load of an upstream that has refused one.
 func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) {
 	key := c.listKey
 	if key == "" {
@@ -69,19 +81,20 @@ func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) 
 	c.listKey = ""
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	waiting := m.waiting[key]
+	waiting := append(c.mergedCalls, m.waiting[key]...) //nolint:gocritic // It takes over mergedCalls.
+	c.mergedCalls = nil
 	if len(waiting) == 0 {
 		delete(m.waiting, key)
 		return
 	}
-	m.waiting[key] = nil
+	// The newest call usually has the latest deadline.
 	next := waiting[len(waiting)-1]
 	next.listKey = key
-	next.mergedCalls = waiting[:len(waiting)-1]
+	m.waiting[key] = waiting[:len(waiting)-1]
 	flushQueue.Defer(next.forwardedCall)
 }
 
-// sendMergedCallsSeparately follows a failure of c, or a response that is too large to hold.
+// sendMergedCallsSeparately follows a response that is too large to hold.
 func (c *separateCall) sendMergedCallsSeparately(flushQueue *rpc.FlushQueue) {
 	for _, merged := range c.mergedCalls {
 		flushQueue.Defer(merged.forwardedCall)
@@ -109,13 +122,12 @@ func (c *separateCall) takeAllCalls() []*separateCall {
 func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCompleted bool) {
 	var flushQueue rpc.FlushQueue
 	defer flushQueue.Flush()
-	s.proxy.lists.startNextList(&flushQueue, s.separateCall)
-	flushQueue.Flush()
 	// Stalled clients retain the message, and must leave memory for other calls.
 	output := s.proxy.options.OutputBudget
 	maxBytes := min(maxMergedListBytes, output.GetLimitBytes()/2-output.GetReservedBytes())
 	if len(s.mergedCalls) == 0 || response.TotalBytes > maxBytes || !output.TryReserve(response.TotalBytes) {
 		s.sendMergedCallsSeparately(&flushQueue)
+		s.proxy.lists.startNextList(&flushQueue, s.separateCall)
 		return false
 	}
 	defer output.Release(response.TotalBytes)
@@ -129,7 +141,10 @@ func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCom
 		s.failCall(&flushQueue, err)
 		return true
 	}
-	transferMessage(s.takeAllCalls(), message, response.Timeout)
+	calls := s.takeAllCalls()
+	s.proxy.lists.startNextList(&flushQueue, s.separateCall)
+	flushQueue.Flush()
+	transferMessage(calls, message, response.Timeout)
 	return true
 }
 

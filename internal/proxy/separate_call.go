@@ -85,6 +85,7 @@ func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(c.getReservedBytes()); !c.hasMemory {
 		c.retryCall(flushQueue)
 	} else if l, headers := c.prepareStream(flushQueue); l != nil {
+		c.proxy.lists.mergeWaitingCalls(c)
 		c.openResponse(flushQueue, l, headers, c.getUpstreamRequest(), c)
 	}
 }
@@ -150,7 +151,6 @@ func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, 
 
 func (c *separateCall) releaseStream(flushQueue *rpc.FlushQueue) {
 	c.proxy.lists.startNextList(flushQueue, c)
-	c.sendMergedCallsSeparately(flushQueue)
 	if c.hasMemory {
 		c.proxy.options.OutputBudget.Release(c.getReservedBytes())
 	}
