@@ -62,6 +62,9 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	run.Result.HasObjective = true
 	run.Result.AllowanceMilliseconds = c.LatencyAllowance.Seconds() * 1000
 	f := newFleet(*c, run)
+	if err := run.CheckConnectionCount(f.getConnectionCount()); err != nil {
+		return err
+	}
 	if run.Options.Client == driver.BatchClient {
 		run.NeedsOnlyShards = c.Scenario == ""
 		run.AllocatedBytesPerSecond = driver.BatchBytesPerRequest * f.totalRate / float64(run.Options.ProcessCount)
@@ -134,6 +137,17 @@ func newFleet(config Config, run *driver.Run) *fleet {
 		f.totalRate += operation.ratePerSecond
 	}
 	return f
+}
+
+// getConnectionCount omits the few connections that belong to no host, and those of the batch client.
+func (f *fleet) getConnectionCount() int {
+	switch {
+	case f.run.Options.Client == driver.BatchClient:
+		return 0
+	case f.ConnectionPerWorker:
+		return f.hostCount * f.WorkersPerHost
+	}
+	return f.hostCount
 }
 
 func (f *fleet) setUp(ctx context.Context) error {

@@ -87,6 +87,9 @@ func runWorkers(ctx context.Context, run *driver.Run, config WorkerConfig, measu
 	if err := config.validateWorkers(&run.Options); err != nil {
 		return err
 	}
+	if err := run.CheckConnectionCount(config.HostCount * config.WorkersPerHost * run.GetHostEndpointCount()); err != nil {
+		return err
+	}
 	run.Options.MaxOutstanding = cmp.Or(run.Options.MaxOutstanding, maxOutstanding)
 	config.keyCount = cmp.Or(config.keyCount, defaultKeyCount)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
