@@ -54,8 +54,7 @@ func (a *applyStage) reportCheckpoint(own checkpoint) {
 
 // checkHashReport returns ErrDiverged once a majority of the voters agrees on another hash.
 func (a *applyStage) checkHashReport(report []byte) error {
-	reporter := raft.MemberID(binary.LittleEndian.Uint64(report))
-	index, hash := binary.LittleEndian.Uint64(report[8:]), binary.LittleEndian.Uint64(report[16:])
+	reporter, index, hash := decodeHashReport(report)
 	for position := range a.checkpoints {
 		own := &a.checkpoints[position]
 		if own.index != index || own.hash == hash {
@@ -66,13 +65,7 @@ func (a *applyStage) checkHashReport(report []byte) error {
 			own.differentHashes = map[raft.MemberID]uint64{}
 		}
 		own.differentHashes[reporter] = hash
-		membership, agreementCount := *a.appliedMembership.Load(), 0
-		for id, otherHash := range own.differentHashes {
-			if otherHash == hash && membership.IsVoter(id) {
-				agreementCount++
-			}
-		}
-		if agreementCount >= membership.GetQuorumSize() {
+		if isMajorityHash(own.differentHashes, hash, *a.appliedMembership.Load()) {
 			return fmt.Errorf("hash at index %d is %x, expected %x: %w", index&^partialHashFlag, own.hash, hash, ErrDiverged)
 		}
 	}

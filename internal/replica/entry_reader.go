@@ -84,24 +84,30 @@ func (r *entryReader) addPackedEntry(payload []byte) {
 // applyCommands is machine.ApplyDecoded for the next count commands of the current entry.
 func (r *entryReader) applyCommands(machine *fsm.Machine, count int, receiveResult func(*fsm.Result)) {
 	for count > 0 {
-		if machine.GetDecodedCount() == 0 {
-			// Batches of equal length leave no short one, whose cache misses would not overlap.
-			remaining := r.commands[r.commandIndex:]
-			batch := remaining[:len(remaining)/((len(remaining)-1)/fsm.MaxDecodedCommands+1)]
-			for _, next := range batch {
-				if next.data != nil {
-					machine.DecodeCommand(next.data)
-				} else {
-					machine.DecodePacked(&r.contents[next.contentIndex].unpacker)
-				}
-			}
-			cacheline.PrefetchBytes(r.contents[batch[len(batch)-1].contentIndex].unpacker.Remaining, maxPrefetchedBytes)
-			machine.PrefetchState()
-			clear(batch)
-			r.commandIndex += len(batch)
-		}
+		r.decodeIfNeeded(machine)
 		appliedCount := min(count, machine.GetDecodedCount())
 		machine.ApplyDecoded(appliedCount, receiveResult)
 		count -= appliedCount
 	}
+}
+
+// decodeIfNeeded makes sure that machine has a decoded command. The current entry must have one left.
+func (r *entryReader) decodeIfNeeded(machine *fsm.Machine) {
+	if machine.GetDecodedCount() > 0 {
+		return
+	}
+	// Batches of equal length leave no short one, whose cache misses would not overlap.
+	remaining := r.commands[r.commandIndex:]
+	batch := remaining[:len(remaining)/((len(remaining)-1)/fsm.MaxDecodedCommands+1)]
+	for _, next := range batch {
+		if next.data != nil {
+			machine.DecodeCommand(next.data)
+		} else {
+			machine.DecodePacked(&r.contents[next.contentIndex].unpacker)
+		}
+	}
+	cacheline.PrefetchBytes(r.contents[batch[len(batch)-1].contentIndex].unpacker.Remaining, maxPrefetchedBytes)
+	machine.PrefetchState()
+	clear(batch)
+	r.commandIndex += len(batch)
 }

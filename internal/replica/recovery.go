@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"quorate/internal/raft"
-	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/storage/wal"
@@ -200,21 +199,13 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, witness wal.Witn
 	if err := disk.checkDataLoss(dataDirectory, disk.record.DataLoss, witness); err != nil && !acceptsDataLoss {
 		return nil, err
 	}
-	machine, result := fsm.New(), &snapshot.Snapshot{Membership: disk.findMembership()}
-	var savedMembership raft.Membership
-	if disk.saved != nil {
-		if err := machine.Restore(disk.saved.Image); err != nil {
-			return nil, fmt.Errorf("restore snapshot: %w", err)
-		}
-		result.Position, savedMembership = disk.saved.Position, disk.saved.Membership
+	replayer, err := NewReplayer(disk.saved)
+	if err != nil {
+		return nil, fmt.Errorf("restore snapshot: %w", err)
 	}
-	if entries := disk.recovered.Entries; len(entries) > 0 {
-		if err := replayEntries(machine, savedMembership, entries); err != nil {
-			return nil, err
-		}
-		last := &entries[len(entries)-1]
-		result.Position = raft.Position{Index: last.Index, Term: last.Term, LogTime: last.LogTime}
+	if err := replayer.ApplyEntries(disk.recovered.Entries); err != nil {
+		return nil, err
 	}
-	result.Image = machine.Capture().BuildImage()
-	return result, nil
+	image := replayer.Machine.Capture().BuildImage()
+	return &snapshot.Snapshot{Position: replayer.Position, Membership: disk.findMembership(), Image: image}, nil
 }

@@ -5,7 +5,7 @@ import (
 	"quorate/internal/state/fsm"
 )
 
-// entryHandler is the part of applying an entry that differs between a running replica and ReadDataDirectory.
+// entryHandler is the part of applying an entry that differs between a running replica and a Replayer.
 type entryHandler interface {
 	// observeEntryStart runs after the effects of the entry's log time. It must not change the state.
 	observeEntryStart()
@@ -14,7 +14,7 @@ type entryHandler interface {
 }
 
 // applyToMachine makes every change of machine that entry causes. previousMembership is the membership before entry.
-// A running replica and ReadDataDirectory both use it, because a change that only one made would give later entries other outcomes.
+// A running replica and a Replayer both use it, because a change that only one made would give later entries other outcomes.
 func applyToMachine(machine *fsm.Machine, entry *raft.Entry, previousMembership raft.Membership, handler entryHandler) (raft.ChangeOutcome, error) {
 	machine.MemberIDs = machine.MemberIDs[:0]
 	for index := range previousMembership {
@@ -39,32 +39,4 @@ func applyToMachine(machine *fsm.Machine, entry *raft.Entry, previousMembership 
 		machine.RaiseVersion(fsm.Version(member.InitialVersion))
 	}
 	return outcome, nil
-}
-
-// offlineReplay applies the entries of a stopped replica.
-type offlineReplay struct {
-	machine *fsm.Machine
-	reader  entryReader
-}
-
-func (*offlineReplay) observeEntryStart() {}
-
-func (r *offlineReplay) applyCommands() error {
-	r.reader.applyCommands(r.machine, r.reader.takeContent().commandCount, nil)
-	return nil
-}
-
-// replayEntries applies entries to machine. membership is the membership before them.
-func replayEntries(machine *fsm.Machine, membership raft.Membership, entries []raft.Entry) error {
-	replay := &offlineReplay{machine: machine, reader: entryReader{unreadEntries: entries}}
-	for index := range entries {
-		outcome, err := applyToMachine(machine, &entries[index], membership, replay)
-		if err != nil {
-			return err
-		}
-		if outcome.Membership != nil {
-			membership = outcome.Membership
-		}
-	}
-	return nil
 }

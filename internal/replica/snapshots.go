@@ -21,11 +21,12 @@ const maxSealDelay = time.Second
 type capturedState struct {
 	position   raft.Position
 	membership raft.Membership
+	revision   int64
 	capture    *fsm.Capture
 }
 
 func (a *applyStage) captureState() *capturedState {
-	return &capturedState{a.position, *a.appliedMembership.Load(), a.machine.Capture()}
+	return &capturedState{a.position, *a.appliedMembership.Load(), a.machine.GetStore().GetRevision(), a.machine.Capture()}
 }
 
 // buildSnapshot must be called exactly once, and not by the apply stage.

@@ -109,6 +109,16 @@ func (a *applyStage) installSnapshot(received *snapshot.Incoming) error {
 
 // CaptureSnapshot returns the state after a read barrier, for a backup.
 func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Outgoing, error) {
+	state, err := r.captureAfterBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	image := state.capture.BuildBackupImage([]byte(rand.Text()), r.config.ClusterID)
+	backup := &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: image}
+	return r.transfers.newOutgoing(backup, "sending a backup"), nil
+}
+
+func (r *Replica) captureAfterBarrier(ctx context.Context) (*capturedState, error) {
 	if err := r.WaitForReadBarrier(ctx); err != nil {
 		return nil, err
 	}
@@ -116,9 +126,7 @@ func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Outgoing, erro
 	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
 	select {
 	case state := <-captured:
-		image := state.capture.BuildBackupImage([]byte(rand.Text()), r.config.ClusterID)
-		backup := &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: image}
-		return r.transfers.newOutgoing(backup, "sending a backup"), nil
+		return state, nil
 	case <-r.lifetime.Done():
 		return nil, ErrStopped
 	}

@@ -18,10 +18,11 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire/replicationpb"
 )
 
 const (
-	// backupRole permits Snapshot and nothing else.
+	// backupRole permits Snapshot and the Replication service, and nothing else.
 	backupRole = "quorate-backup"
 	// snapshotMessageBytes stays below every gRPC client's default limit.
 	snapshotMessageBytes = 256 << 10
@@ -31,15 +32,19 @@ const (
 
 var errTooManyBackups = status.Errorf(codes.ResourceExhausted, "etcdserver: too many requests: the replica already serves its limit of %d backups", maxConcurrentBackups)
 
-// RegisterMaintenance adds etcd's Maintenance service and the usage methods to router.
+// RegisterMaintenance adds etcd's Maintenance service, the Replication service and the usage methods to router.
 func (s *Service) RegisterMaintenance(router *rpc.Router) {
 	MeasureTrafficMethod.RegisterHandler(router, s.measureTraffic)
 	SetQuotaMethod.RegisterHandler(router, s.setQuota)
 	ListQuotasMethod.RegisterHandler(router, s.listQuotas)
 	MeasureStorageMethod.RegisterHandler(router, s.measureStorage)
-	pb.RegisterMaintenanceServer(router, &maintenanceService{
+	maintenance := &maintenanceService{
 		Service: s, backupSlots: make(chan struct{}, maxConcurrentBackups),
 		backupMemory: backupMemory{limitBytes: s.node.Options.QuotaBytes, stallTimeout: backupStallTimeout, backups: map[*activeBackup]struct{}{}},
+	}
+	pb.RegisterMaintenanceServer(router, maintenance)
+	replicationpb.RegisterReplicationServer(router, &replicationService{
+		maintenanceService: maintenance, followerSlots: make(chan struct{}, maxConcurrentFollowers),
 	})
 }
 
@@ -168,29 +173,46 @@ func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLea
 func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) (err error) {
 	logOutcome := s.audit.BeginAction(stream.Context(), "snapshot.save")
 	defer func() { logOutcome(err) }()
-	if caller, err := s.access.ConfirmCall(stream.Context()); err != nil {
+	if err := s.authorizeBackup(stream.Context()); err != nil {
 		return err
-	} else if !caller.User.IsRoot() && !caller.User.HasRole(backupRole) {
-		return rpctypes.ErrGRPCPermissionDenied
 	}
-	select {
-	case s.backupSlots <- struct{}{}:
-		defer func() { <-s.backupSlots }()
-	default:
-		return errTooManyBackups
+	releaseSlot, err := s.takeBackupSlot()
+	if err != nil {
+		return err
 	}
+	defer releaseSlot()
 	captured, err := s.node.Replica.CaptureSnapshot(stream.Context())
 	if err != nil {
 		return node.ConvertError(err)
 	}
-	backup, err := s.backupMemory.admitBackup(stream.Context(), captured.GetSize(snapshot.FormatBackup))
+	header := s.node.NewHeader(0)
+	return s.sendBackup(stream.Context(), captured, func(blob []byte, remainingBytes int64) error {
+		return stream.Send(&pb.SnapshotResponse{
+			Header: header, RemainingBytes: uint64(remainingBytes), Blob: blob, Version: version.EtcdAPI,
+		})
+	})
+}
+
+func (s *maintenanceService) takeBackupSlot() (releaseSlot func(), _ error) {
+	select {
+	case s.backupSlots <- struct{}{}:
+		return func() { <-s.backupSlots }, nil
+	default:
+		return nil, errTooManyBackups
+	}
+}
+
+// sendPartFunc sends one message of a backup.
+type sendPartFunc func(data []byte, remainingBytes int64) error
+
+// sendBackup passes the file of captured to sendPart, within the limit of backupMemory.
+func (s *maintenanceService) sendBackup(ctx context.Context, captured *snapshot.Outgoing, sendPart sendPartFunc) error {
+	backup, err := s.backupMemory.admitBackup(ctx, captured.GetSize(snapshot.FormatBackup))
 	if err != nil {
 		return err
 	}
 	defer s.backupMemory.releaseBackup(backup)
-	sender := &snapshotSender{
-		stream: stream, backup: backup, header: s.node.NewHeader(0), remainingBytes: backup.imageBytes,
-	}
+	sender := &snapshotSender{sendPart: sendPart, backup: backup, remainingBytes: backup.imageBytes}
 	err = captured.WriteStream(sender, snapshot.FormatBackup)
 	if errors.Is(err, errBackupStalled) {
 		return errBackupStalled
@@ -198,20 +220,18 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	return err
 }
 
-// snapshotSender turns writes into the messages of a Snapshot call.
+// snapshotSender turns writes into the messages of a backup.
 type snapshotSender struct {
-	stream         pb.Maintenance_SnapshotServer
+	sendPart       sendPartFunc
 	backup         *activeBackup
-	header         *pb.ResponseHeader
 	remainingBytes int64
 }
 
 func (s *snapshotSender) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, snapshotMessageBytes) {
 		s.remainingBytes -= int64(len(blob))
-		response := &pb.SnapshotResponse{Header: s.header, RemainingBytes: uint64(s.remainingBytes), Blob: blob, Version: version.EtcdAPI}
-		stream := s.stream
-		if err := s.backup.sendMessage(func() error { return stream.Send(response) }); err != nil {
+		sendPart, remainingBytes := s.sendPart, s.remainingBytes
+		if err := s.backup.sendMessage(func() error { return sendPart(blob, remainingBytes) }); err != nil {
 			return 0, err
 		}
 	}

@@ -34,11 +34,11 @@ func TestVerifyTrailerRefusesTruncatedDownload(t *testing.T) {
 		t.Fatal(err)
 	}
 	for size := range stream.Len() + 1 {
-		verifier := newTrailerVerifier()
+		verifier := NewTrailerVerifier()
 		for part := range slices.Chunk(stream.Bytes()[:size], 7) {
-			verifier.addBytes(part)
+			verifier.AddBytes(part)
 		}
-		err := verifier.verifyTrailer()
+		err := verifier.VerifyTrailer()
 		if errors.Is(err, snapshot.ErrDamaged) != (size < stream.Len()) {
 			t.Fatalf("%d of %d bytes gave the error %v", size, stream.Len(), err)
 		}

@@ -9,20 +9,15 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"quorate/internal/storage/snapshot"
 )
 
-const (
-	// queuedMessageCount lets the stages of a download work at the same time.
-	queuedMessageCount = 16
-	writebackBytes     = 8 << 20
-)
+// queuedMessageCount lets the stages of a download work at the same time.
+const queuedMessageCount = 16
 
 // DownloadBackup writes a backup to output. It also verifies the SHA-256 trailer, which etcd's snapshots have too.
 // Receiving, hashing and writing each run on a goroutine.
@@ -37,13 +32,13 @@ func DownloadBackup(
 	}
 	received := make(chan *pb.SnapshotResponse, queuedMessageCount)
 	hashed := make(chan *pb.SnapshotResponse, queuedMessageCount)
-	verifier := newTrailerVerifier()
+	verifier := NewTrailerVerifier()
 	var stages errgroup.Group
 	stages.Go(func() error { return receiveResponses(stream, received) })
 	stages.Go(func() error {
 		defer close(hashed)
 		for response := range received {
-			verifier.addBytes(response.Blob)
+			verifier.AddBytes(response.Blob)
 			hashed <- response
 		}
 		return nil
@@ -63,7 +58,7 @@ func DownloadBackup(
 	if err := cmp.Or(writeError, stages.Wait()); err != nil {
 		return 0, err
 	}
-	return size, verifier.verifyTrailer()
+	return size, verifier.VerifyTrailer()
 }
 
 func receiveResponses(stream pb.Maintenance_SnapshotClient, responses chan<- *pb.SnapshotResponse) error {
@@ -80,40 +75,26 @@ func receiveResponses(stream pb.Maintenance_SnapshotClient, responses chan<- *pb
 	}
 }
 
-// writebackFile makes the kernel write each part of a new file at once, so that the final sync has little left to do.
-type writebackFile struct {
-	file                        *os.File
-	writtenBytes, startedOffset int64
-}
-
-func (f *writebackFile) Write(data []byte) (int, error) {
-	byteCount, err := f.file.Write(data)
-	f.writtenBytes += int64(byteCount)
-	if length := f.writtenBytes - f.startedOffset; length >= writebackBytes {
-		// The final sync writes whatever this call does not, and reports the errors.
-		_ = unix.SyncFileRange(int(f.file.Fd()), f.startedOffset, length, unix.SYNC_FILE_RANGE_WRITE)
-		f.startedOffset = f.writtenBytes
-	}
-	return byteCount, err
-}
-
-// trailerVerifier checks the SHA-256 that ends a backup, without holding the backup in memory.
-type trailerVerifier struct {
+// TrailerVerifier checks the SHA-256 that ends a backup, without holding the backup in memory.
+type TrailerVerifier struct {
 	digest hash.Hash
 	// trailer holds the last bytes written, which digest has not seen.
 	trailer []byte
 }
 
-func newTrailerVerifier() *trailerVerifier { return &trailerVerifier{digest: sha256.New()} }
+// NewTrailerVerifier returns a verifier for one backup.
+func NewTrailerVerifier() *TrailerVerifier { return &TrailerVerifier{digest: sha256.New()} }
 
-func (v *trailerVerifier) addBytes(data []byte) {
+// AddBytes takes the next part of the backup.
+func (v *TrailerVerifier) AddBytes(data []byte) {
 	v.trailer = append(v.trailer, data...)
 	hashedCount := max(len(v.trailer)-sha256.Size, 0)
 	v.digest.Write(v.trailer[:hashedCount])
 	v.trailer = append(v.trailer[:0], v.trailer[hashedCount:]...)
 }
 
-func (v *trailerVerifier) verifyTrailer() error {
+// VerifyTrailer must follow the last part.
+func (v *TrailerVerifier) VerifyTrailer() error {
 	if sum := v.digest.Sum(nil); !bytes.Equal(v.trailer, sum) {
 		return fmt.Errorf("%w: SHA-256 is %x, expected %x", snapshot.ErrDamaged, sum, v.trailer)
 	}

@@ -28,7 +28,7 @@ type ProgressFunc func(done, total int64)
 // path only when it is complete and durable, and has passed its checksum.
 func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (size int64, err error) {
 	err = writeAtomically(path, func(file *os.File) (err error) {
-		size, err = DownloadBackup(ctx, client, &writebackFile{file: file}, reportProgress)
+		size, err = DownloadBackup(ctx, client, vfs.NewWritebackWriter(file), reportProgress)
 		return err
 	})
 	return size, err

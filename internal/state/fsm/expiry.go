@@ -38,8 +38,15 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 			expired = m.leases.FindExpired(logTime, true)
 		}
 		m.costBuckets.expiry += time.Duration(m.expireLease(expired)) * expiryTimePerCost
+		if m.expiryObserver != nil && !m.expiryObserver() {
+			return
+		}
 	}
 }
+
+// ObserveExpiries makes BeginEntry call observer after each expiry of a lease. Its result false leaves the other due
+// leases in place, so the machine must then apply nothing more.
+func (m *Machine) ObserveExpiries(observer func() (continues bool)) { m.expiryObserver = observer }
 
 // expireLease returns the cost of the expiry. The caller holds leaseMutex.
 func (m *Machine) expireLease(expired *lease.Lease) Cost {

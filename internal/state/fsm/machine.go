@@ -110,6 +110,7 @@ type Machine struct {
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
 	IsReplaying         bool
 	largeDeleteObserver LargeDeleteObserver
+	expiryObserver      func() (continues bool)
 	breakReporter
 	queueCounters queueCounters
 
@@ -234,6 +235,9 @@ func (m *Machine) addCommand() *command.Decoded {
 
 // GetDecodedCount returns the number of commands that await ApplyDecoded.
 func (m *Machine) GetDecodedCount() int { return len(m.decoded) }
+
+// PeekDecoded returns the next command of ApplyDecoded, which must exist.
+func (m *Machine) PeekDecoded() *command.Decoded { return &m.decoded[0] }
 
 // ApplyDecoded executes the next count commands, and passes the result of each to receiveResult, which must
 // not use the machine. receiveResult is nil if no local client waits; no response is built then.

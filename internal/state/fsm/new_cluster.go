@@ -38,8 +38,15 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 // backup act in the running cluster: the key that signs tokens, and the secrets of sessions and of lock calls.
 // It lists clusterID, the running cluster, as an ancestor of any that is restored from it.
 func (c *Capture) BuildBackupImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
-	c.origin = c.origin.addAncestors(clusterID)
-	c.authState, c.sessions, c.sessionRuns = c.authState.ReplaceSigningKey(unusedSigningKey), nil, nil
+	c.sessions = nil
+	c.sessionRuns = nil
 	c.lockCalls = nil
+	return c.BuildReplayableImage(unusedSigningKey, clusterID)
+}
+
+// BuildReplayableImage is BuildBackupImage with the sessions and the lock calls, on which later entries depend.
+func (c *Capture) BuildReplayableImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
+	c.origin = c.origin.addAncestors(clusterID)
+	c.authState = c.authState.ReplaceSigningKey(unusedSigningKey)
 	return c.extendImage(c.store.BuildBackupImage())
 }

@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"quorate/internal/replica"
+	"quorate/internal/storage/snapshot"
+)
+
+const (
+	baseDirectory  = "base"
+	baseNameFormat = "%020d-%020d-%020d.backup"
+)
+
+// Base describes a base snapshot, as its name does.
+type Base struct {
+	Index    uint64    `json:"index"`
+	Revision int64     `json:"revision"`
+	Time     time.Time `json:"time"`
+}
+
+// GetName returns the name of the object.
+func (b Base) GetName() string {
+	return baseDirectory + "/" + fmt.Sprintf(baseNameFormat, b.Index, b.Revision, b.Time.UnixMicro())
+}
+
+// ListBases returns the bases, the oldest first.
+func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
+	names, err := a.listObjects(ctx, baseDirectory, "")
+	for _, name := range names {
+		var base Base
+		var unixMicroseconds int64
+		_, err := fmt.Sscanf(name, baseNameFormat, &base.Index, &base.Revision, &unixMicroseconds)
+		base.Time = time.UnixMicro(unixMicroseconds).UTC()
+		if err == nil && base.GetName() == baseDirectory+"/"+name {
+			bases = append(bases, base)
+		}
+	}
+	return bases, err
+}
+
+// loadBase returns an *ObjectError unless the base is intact, of this cluster, and at its own name.
+func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, error) {
+	name := base.GetName()
+	content, err := a.store.OpenObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newObjectError(name, "is missing")
+	} else if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	defer context.AfterFunc(ctx, func() { content.Close() })()
+	reader := bufio.NewReader(content)
+	saved, err := snapshot.Read(reader)
+	if errors.Is(err, snapshot.ErrDamaged) {
+		return nil, newObjectError(name, "is damaged or truncated: %v", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return nil, newObjectError(name, "is damaged: it does not end after its checksum")
+	}
+	replayer, err := replica.NewReplayer(saved)
+	if err != nil {
+		return nil, newObjectError(name, "cannot be loaded: %v", err)
+	}
+	var clusterID uint64
+	if ancestorIDs := replayer.Machine.GetOrigin().AncestorIDs; len(ancestorIDs) > 0 {
+		clusterID = ancestorIDs[len(ancestorIDs)-1]
+	}
+	if err := a.checkCluster(name, clusterID); err != nil {
+		return nil, err
+	}
+	if revision := replayer.Machine.GetStore().GetRevision(); saved.Position.Index != base.Index || revision != base.Revision {
+		return nil, newObjectError(name, "holds index %d and revision %d", saved.Position.Index, revision)
+	}
+	replayer.VerifiesHashes = true
+	return replayer, nil
+}
+
+// removeExpired keeps the newest base from before minTime and all that follows it, so that every later time can be
+// restored. It removes in ascending order, on which logWriter.writeSegment relies.
+func (a *Archive) removeExpired(ctx context.Context, minTime time.Time) (removedCount int, _ error) {
+	bases, err := a.ListBases(ctx)
+	if err != nil || len(bases) == 0 {
+		return 0, err
+	}
+	var names []string
+	for ; len(bases) > 1 && !bases[1].Time.After(minTime); bases = bases[1:] {
+		names = append(names, bases[0].GetName())
+	}
+	indexes, err := a.listSegments(ctx, 0)
+	if err != nil {
+		return 0, err
+	}
+	for _, index := range indexes[:max(findSegment(indexes, bases[0].Index+1), 0)] {
+		names = append(names, formatSegmentName(index))
+	}
+	return len(names), a.store.RemoveObjects(ctx, names)
+}
