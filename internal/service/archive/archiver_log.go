@@ -124,10 +124,10 @@ func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap 
 	defer cancelStream()
 	batches := make(chan receivedBatch, maxQueuedBatches)
 	var streamErr error
-	go func() {
+	go func(archiver *Archiver) {
 		defer close(batches)
-		streamErr = w.Archiver.receiveBatches(streamCtx, endpoint, request, batches)
-	}()
+		streamErr = archiver.receiveBatches(streamCtx, endpoint, request, batches)
+	}(w.Archiver)
 	writeCtx := context.WithoutCancel(ctx)
 	ticker := time.NewTicker(segmentInterval)
 	defer ticker.Stop()
