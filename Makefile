@@ -6,7 +6,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The tests of internal/bench and test/overload offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|lockmodel|fault|release|overload)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
-PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
+PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/archive test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
 .PHONY: build check release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
 
@@ -40,7 +40,7 @@ test-compat:
 	test/compat/run
 
 # Unit tests and end-to-end tests with real processes.
-test: bin/etcd bin/etcdctl bin/etcdutl
+test: bin/etcd bin/etcdctl bin/etcdutl bin/seaweedfs
 	go test -timeout 30m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
 	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
 	go test -p 1 ./internal/bench ./test/overload
@@ -127,6 +127,10 @@ bin/protoc-gen-go-grpc:
 
 bin/python:
 	micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge python=3.11 grpcio protobuf types-protobuf mypy=2.3 ruff=0.16 pytest pip setuptools
+
+# The S3 service of test/archive.
+bin/seaweedfs:
+	micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge seaweedfs=4.18
 
 bin/etcd: tools/go.mod
 	go -C tools build -o ../$@ go.etcd.io/etcd/server/v3

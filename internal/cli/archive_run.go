@@ -51,7 +51,7 @@ func newArchiveRunCommand() *cobra.Command {
 	flags.DurationVar(&options.BaseInterval, "base-interval", time.Hour, "time between base snapshots; a restore replays up to this much log")
 	flags.DurationVar(&options.Retention, "retention", 24*time.Hour, "age up to which every state stays restorable")
 	metricsAddress := flags.String("listen-metrics", "", "`address` that serves /metrics and /livez, without TLS")
-	flags.Var(netaddr.NewListFlag(&allowedHosts), "allowed-hosts", "further DNS names that requests for /metrics may use in Host")
+	addAllowedHostsFlag(flags, &allowedHosts)
 	logging.addFlags(flags)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.BaseInterval < time.Second || options.Retention < time.Second {

@@ -61,6 +61,10 @@ func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowed
 	flags.StringVar(&security.TLS.Key, "key-file", "", "key of --cert-file")
 	flags.StringVar(&security.TLS.TrustedCA, "trusted-ca-file", "", "require client certificates that this CA signed")
 	flags.BoolVar(&security.IsInsecure, "insecure", false, "allow a non-loopback listener without authenticated TLS")
+	addAllowedHostsFlag(flags, allowedHosts)
+}
+
+func addAllowedHostsFlag(flags *pflag.FlagSet, allowedHosts *[]string) {
 	flags.Var(netaddr.NewListFlag(allowedHosts), "allowed-hosts", "further DNS names that plaintext HTTP requests may use in Host")
 }
 

@@ -229,9 +229,12 @@ func TestBadObjectsAreNamedAndNeverSkipped(t *testing.T) {
 		_, err = restoreKeys(t, locations[0])
 		requireErrorText(t, err, expectedText)
 		if test.path == middle {
-			requireErrorText(t, err, "--to-revision 2")
-			if keys := testutil.RequireResult(restoreKeys(t, locations[0], "--to-revision", "2"))(t); len(keys) != 1 {
-				t.Errorf("keys are %v, expected the first one", keys)
+			requireErrorText(t, err, "the last state before it is --to-revision ")
+			advice := strings.Fields(err.Error())
+			revision := advice[len(advice)-1]
+			keys := testutil.RequireResult(restoreKeys(t, locations[0], "--to-revision", revision))(t)
+			if strconv.Itoa(len(keys)+1) != revision {
+				t.Errorf("keys are %v at revision %s, expected one per put", keys, revision)
 			}
 		}
 		testutil.RequireNoError(t, os.WriteFile(test.path, original, 0o600))
@@ -362,12 +365,20 @@ func startSeaweedFS(t *testing.T) (service *cluster.Process, address string) {
 	host, directory := cluster.ReserveSubnet(t)+".1", t.TempDir()
 	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
+	// SeaweedFS names Unix sockets in /tmp after its gRPC ports, which are 10,000 higher. Concurrent runs need other ones.
+	firstPort := 13000 + 4*rand.IntN(1500)
+	t.Cleanup(func() {
+		for offset, name := range []string{"master", "volume", "filer", "s3"} {
+			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", name, firstPort+10000+offset))
+		}
+	})
 	service = cluster.StartProgram(t, "seaweedfs", program, "server", "-dir", directory, "-ip", host, "-ip.bind", host,
-		"-master.telemetry=false", "-master.port=12333", "-master.peers=none", "-master.volumeSizeLimitMB=64",
-		"-volume.port=12334", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.port=12335",
-		"-s3", "-s3.port=12336", "-s3.port.iceberg=0",
+		"-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=64",
+		"-volume.max=32", "-volume.minFreeSpace=0", "-s3", "-s3.port.iceberg=0",
+		"-master.port", strconv.Itoa(firstPort), "-volume.port", strconv.Itoa(firstPort+1),
+		"-filer.port", strconv.Itoa(firstPort+2), "-s3.port", strconv.Itoa(firstPort+3),
 		"-filer.localSocket", filepath.Join(directory, "filer"), "-s3.localSocket", filepath.Join(directory, "s3"))
-	address = host + ":12336"
+	address = fmt.Sprintf("%s:%d", host, firstPort+3)
 	options := &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1}
 	client := testutil.RequireResult(minio.New(address, options))(t)
 	cluster.WaitUntil(t, "the bucket is created", func() error {
@@ -408,7 +419,7 @@ func TestTwoArchiversShareBucket(t *testing.T) {
 	_, err = c.RunQuorate("archive", "run", "--archive", strings.Replace(location, "backups", "absent", 1))
 	requireErrorText(t, err, "bucket does not exist")
 
-	// The signature covers the header, so this service drops the condition by answering as if it had replaced the object.
+	// This service answers like one that ignores the condition.
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	forwarder.ModifyResponse = func(response *http.Response) error {
 		if response.StatusCode == http.StatusPreconditionFailed {

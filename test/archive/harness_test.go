@@ -89,10 +89,10 @@ func waitUntilArchived(t *testing.T, c *cluster.Cluster, location string) {
 		if err != nil {
 			return err
 		}
-		follower, err := source.LoadState(t.Context(), archive.RestorePoint{})
-		if err == nil && follower.Head.LastIndex < index {
-			err = fmt.Errorf("the head is %+v", follower.Head)
+		if head, err := source.ReadHead(t.Context()); err != nil || head.LastIndex < index {
+			return fmt.Errorf("the head is %+v: %w", head, err)
 		}
+		_, err = source.LoadState(t.Context(), archive.RestorePoint{})
 		return err
 	})
 }
