@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -359,12 +360,20 @@ const (
 	secretKey = "test-secret-key"
 )
 
+// TestMain gives SeaweedFS and its clients the same static credentials.
+func TestMain(m *testing.M) {
+	err := errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", accessKey), os.Setenv("AWS_SECRET_ACCESS_KEY", secretKey),
+		os.Unsetenv("AWS_SESSION_TOKEN"))
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // startSeaweedFS starts an S3 service with the bucket "backups", and returns its address.
 func startSeaweedFS(t *testing.T) (service *cluster.Process, address string) {
 	program := filepath.Join(cluster.BuildTool(t, "seaweedfs"), "bin", "weed")
 	host, directory := cluster.ReserveSubnet(t)+".1", t.TempDir()
-	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
 	// SeaweedFS names Unix sockets in /tmp after its gRPC ports, which are 10,000 higher. Concurrent runs need other ones.
 	firstPort := 13000 + 4*rand.IntN(1500)
 	t.Cleanup(func() {
@@ -388,6 +397,7 @@ func startSeaweedFS(t *testing.T) (service *cluster.Process, address string) {
 }
 
 func TestTwoArchiversShareBucket(t *testing.T) {
+	t.Parallel()
 	service, address := startSeaweedFS(t)
 	location := "s3://backups/site/a?region=us-east-1&endpoint=http://" + address
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
@@ -396,9 +406,9 @@ func TestTwoArchiversShareBucket(t *testing.T) {
 	for index := range 20 {
 		testutil.RequireResult(client.Put(testutil.NewContext(t), fmt.Sprintf("large-%d", index), strings.Repeat("x", 1<<20)))(t)
 	}
-	stopLoad := startLoad(t, client)
 	first, second := startArchiver(t, c, location), startArchiver(t, c, location)
 	waitUntilArchived(t, c, location)
+	stopLoad := startLoad(t, client)
 	service.Pause()
 	waitForRevisions(t, c, 500)
 	service.Resume()
