@@ -261,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-silent-connection](proxy-silent-connection.md) | A silent data connection stalled a proxy for 15 s |
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
 | [proxy-speed](proxy-speed.md) | The speed of both proxy tiers, and the stalls of a one-core rack proxy |
+| [json-on-pollers](json-on-pollers.md) | Repeated JSON reads over HTTP/1.1, without `net/http` |
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |

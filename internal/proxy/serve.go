@@ -102,6 +102,7 @@ func Serve(ctx context.Context, config Config) error {
 		TLSConfig:      tlsConfig,
 		GetRevocations: getRevocations,
 		HTTPHandler:    handler,
+		ReadRoute:      gateway.RangeRoute,
 		AllowedHosts:   allowedHosts,
 	})
 

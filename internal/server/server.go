@@ -26,6 +26,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/service/admin"
+	"quorate/internal/service/gateway"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/state/fsm"
@@ -241,6 +242,7 @@ func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRe
 		ServerOptions:     rpc.ServerOptions{Pollers: s.pollers, OutputBudget: s.outputBudget, Logger: s.config.Logger},
 		TLSConfig:         s.clientTLS,
 		HTTPHandler:       mux,
+		ReadRoute:         gateway.RangeRoute,
 		AllowedHosts:      allowedHosts,
 		GetRevocations:    getRevocations,
 		CheckRemoteAccess: checkRemoteAccess,

@@ -17,8 +17,10 @@ type directRoute struct {
 	request, response proto.Message
 }
 
+const rangePath = "/v3/kv/range"
+
 var directRoutes = map[string]directRoute{
-	"/v3/kv/range":       {etcdserverpb.KV_Range_FullMethodName, &etcdserverpb.RangeRequest{}, &etcdserverpb.RangeResponse{}},
+	rangePath:            {etcdserverpb.KV_Range_FullMethodName, &etcdserverpb.RangeRequest{}, &etcdserverpb.RangeResponse{}},
 	"/v3/kv/put":         {etcdserverpb.KV_Put_FullMethodName, &etcdserverpb.PutRequest{}, &etcdserverpb.PutResponse{}},
 	"/v3/kv/deleterange": {etcdserverpb.KV_DeleteRange_FullMethodName, &etcdserverpb.DeleteRangeRequest{}, &etcdserverpb.DeleteRangeResponse{}},
 	"/v3/kv/txn":         {etcdserverpb.KV_Txn_FullMethodName, &etcdserverpb.TxnRequest{}, &etcdserverpb.TxnResponse{}},
@@ -37,7 +39,7 @@ func (a *jsonAPI) serveDirectly(ctx context.Context, writer *messageWriter, requ
 		}
 	}
 	message := route.request.ProtoReflect().New().Interface()
-	if checkExactNumbers(body) != nil || marshaler.UnmarshalOptions.Unmarshal(body, message) != nil {
+	if marshaler.decodeMessage(body, message) != nil {
 		return false
 	}
 	if err := a.conn.ClientConnInterface.Invoke(ctx, route.method, message, a.conn.newReceiver(ctx, route.response)); err != nil {

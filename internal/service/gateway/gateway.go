@@ -47,7 +47,9 @@ func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *b
 }
 
 // GetCallInfo returns the credentials of an HTTP request: its Authorization header and its client certificate.
-func GetCallInfo(request *http.Request) rpc.CallInfo {
+func GetCallInfo(request *http.Request) rpc.CallInfo { return describeCall(request) }
+
+func describeCall(request *http.Request) *rpc.CallDescription {
 	var credentials metadata.MD
 	if authorization := request.Header.Get("Authorization"); authorization != "" {
 		credentials = metadata.Pairs("authorization", authorization)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"io"
 	"net/http"
 	"time"
 
@@ -56,7 +55,7 @@ func (r *unaryReceiver) ReceiveMessage(message []byte) error {
 	if isSmall && r.decodesSmallResponse {
 		return proto.Unmarshal(message, r.response)
 	}
-	t := &transcoder{part: message, output: r.writer, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}
+	t := &transcoder{part: message, output: r.writer, receivePart: refuseFurtherPart}
 	if isSmall {
 		const fieldNameBytes = 256
 		r.writer.Header().Set("Content-Type", marshaler.ContentType(r.response))

@@ -55,6 +55,14 @@ func (m *exactMarshaler) decodeDocument(document []byte, request any) error {
 	return m.Unmarshal(document, request)
 }
 
+// decodeMessage is decodeDocument for a text that must hold exactly one document.
+func (m *exactMarshaler) decodeMessage(text []byte, request proto.Message) error {
+	if err := checkExactNumbers(text); err != nil {
+		return err
+	}
+	return m.UnmarshalOptions.Unmarshal(text, request)
+}
+
 // decodeStrictly is decodeDocument for Quorate's own methods.
 // It refuses an unknown field, which may be a misspelled option.
 func (*exactMarshaler) decodeStrictly(document []byte, request proto.Message) error {

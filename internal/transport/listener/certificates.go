@@ -21,7 +21,7 @@ type Revocations interface {
 // certificateMonitor holds what is needed to close the connections whose certificate has expired or was revoked.
 type certificateMonitor struct {
 	mutex sync.Mutex
-	// The connections of the rpc.Server, which are many, were valid under checkedRevocations and remain so until earliestNotAfter.
+	// The connections on pollers, which are many, were valid under checkedRevocations and remain so until earliestNotAfter.
 	checkedRevocations Revocations
 	earliestNotAfter   int64
 	// sockets holds the other connections.
@@ -36,7 +36,7 @@ func (s *Server) checkCertificate(certificate *auth.Certificate) error {
 	return certificate.CheckValidity(s.options.GetRevocations().IsRevoked(certificate.Fingerprint), clock.GetUnixSeconds())
 }
 
-// trackCertificate must follow the connection's delivery to its server. socket is nil for a connection of the rpc.Server.
+// trackCertificate must follow the connection's delivery to its server. socket is nil for a connection on a poller.
 func (s *Server) trackCertificate(certificate *auth.Certificate, socket net.Conn) {
 	m := &s.certificates
 	m.mutex.Lock()
@@ -80,6 +80,7 @@ func (s *Server) closeInvalidConnections() {
 	if revocations := s.options.GetRevocations(); revocations != m.checkedRevocations || clock.GetUnixSeconds() > m.earliestNotAfter {
 		m.checkedRevocations, m.earliestNotAfter = revocations, math.MaxInt64
 		s.rpcServer.CloseConnections(isInvalid)
+		s.polledReads.closeConnections(isInvalid)
 	}
 }
 

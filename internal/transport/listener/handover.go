@@ -72,6 +72,7 @@ func (s *Server) WaitUntilIdle(ctx context.Context) {
 	const pollInterval = time.Second
 	for clock.SleepUnlessDone(ctx, pollInterval) {
 		if s.handshakes.isEmpty() && !s.rpcServer.HasConnections() {
+			s.polledReads.drainConnections(ctx)
 			_ = s.httpServer.Shutdown(ctx)
 			return
 		}

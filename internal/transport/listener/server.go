@@ -36,6 +36,8 @@ type Options struct {
 	TLSConfig *tls.Config
 	// HTTPHandler serves the requests that are not gRPC. The default answers 404, or 415 over HTTP/2 without TLS.
 	HTTPHandler http.Handler
+	// ReadRoute, if set, is a path of HTTPHandler that the pollers can serve in the same way.
+	ReadRoute *ReadRoute
 	// AllowedHosts is the argument of guardHTTP.
 	AllowedHosts []string
 	// CheckRemoteAccess, if set, returns the reason for refusing a new connection from another machine.
@@ -58,6 +60,7 @@ type Server struct {
 	descriptorLimit              reactor.DescriptorLimit
 	limitLog                     rate.Sometimes
 	certificates                 certificateMonitor
+	polledReads                  polledReads
 	isHandingOver, isRedirecting atomic.Bool
 	// unusedConnections has the connections of httpServer that have sent no request.
 	unusedConnections sync.Map
@@ -83,7 +86,14 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	var streamCtx context.Context
 	streamCtx, s.endHTTPStreams = context.WithCancel(context.Background())
-	handler := guardHTTP(grpcbridge.WithStreamShutdown(streamCtx, cmp.Or(options.HTTPHandler, http.NotFoundHandler())), options.AllowedHosts)
+	s.polledReads.connections = map[*polledConnection]struct{}{}
+	if options.ReadRoute != nil {
+		// A router without the method has no handler to poll for.
+		route, _ := router.FindRoute(options.ReadRoute.Method)
+		s.polledReads.handler = route.UnaryHandler
+	}
+	handler := grpcbridge.WithStreamShutdown(streamCtx, cmp.Or(options.HTTPHandler, http.NotFoundHandler()))
+	handler = guardHTTP(s.pollRepeatedReads(handler), options.AllowedHosts)
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -116,7 +126,12 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		tlsState = new(tlsConn.ConnectionState())
 	}
-	peer := rpc.DescribeConnection(&reactor.Conn{Conn: conn, TLSState: tlsState})
+	var peer rpc.Peer
+	if returned := asReturnedConn(conn); returned != nil {
+		peer = returned.peer
+	} else {
+		peer = rpc.DescribeConnection(&reactor.Conn{Conn: conn, TLSState: tlsState})
+	}
 	err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn))
 	if tlsState != nil && tlsState.NegotiatedProtocol == h2.NextProtoTLS {
 		err = cmp.Or(err, errRefusedAtHandshake)
@@ -124,7 +139,7 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	if err != nil {
 		return context.WithValue(ctx, refusalKey{}, err)
 	}
-	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(ctx, conn), &rpc.CallDescription{Peer: peer})
+	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(withReadHistory(ctx, conn), conn), &rpc.CallDescription{Peer: peer})
 }
 
 // GetRPCServer returns the server of the gRPC connections.
@@ -225,6 +240,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer cancel()
 	go s.rpcServer.CloseStalledConnections(stallCtx, stallTimeout)
 	waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
+	waitGroup.Go(func() { s.polledReads.drainConnections(ctx) })
 	if s.httpServer.Shutdown(ctx) != nil {
 		_ = s.httpServer.Close()
 	}
