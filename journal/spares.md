@@ -28,5 +28,13 @@ The search's first liveness violation was its own. It tried the candidates in tu
 
 The random seeds with spares draw no removals by an operator, because their fault model cannot count removals that nobody requested. The search combines the two.
 
-Of the first 2,000 such seeds, 1000000000805 misses the 30 s limit for the recovery. No replacement is due in it, and it fails at the same instant with the leader's replacement code removed.
-It has the smallest window, reordering and syncs of up to 200 ms, like the [earlier misses](simulator.md#liveness-reports-beyond-the-first-2000-seeds).
+4,700 such seeds gave no safety violation, and three of liveness. Each fails at the same instant with the leader's replacement code removed.
+The causes below are read from the traces, and resemble the [earlier misses](simulator.md#liveness-reports-beyond-the-first-2000-seeds).
+
+| Seed | Trace |
+|---|---|
+| 1000000000805 | A backlog drains through the smallest window, with reordering and syncs of up to 200 ms |
+| 1000500000670 | The leader was a slow machine, and its appends still do not arrive 30 s after the faults |
+| 1000000003369 | A member with an erased disk wins an election, and loses power while its disk is still marked as empty. The fault model counts it as recovered and erases a second of three disks, so the cluster waits for the operator |
+
+The search with four voters already failed at `-search-depth 3` without a spare, for the same postponement. Its availability check now lets that expire.

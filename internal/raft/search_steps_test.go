@@ -308,6 +308,14 @@ func (s *searchState) announceCommitBounds(senders, recipients nodeSet) {
 	}
 }
 
+// expirePostponements ends each wait for a rival's campaign. It lasts a heartbeat interval, which never passes in the search.
+func (s *searchState) expirePostponements() {
+	for index := range s.machines {
+		follower := &s.machines[index].follower
+		follower.postponedUntil = min(follower.postponedUntil, s.now)
+	}
+}
+
 // checkAvailability requires that, if all processes are killed, any majority with witnesses commits again.
 // It exempts a change of membership that is uncommitted, or whose commit is not yet known to that majority.
 func (s *searchState) checkAvailability(scratch *searchState) {
@@ -333,6 +341,7 @@ func (s *searchState) checkAvailability(scratch *searchState) {
 		committedCount := len(scratch.committedTerms)
 		// A first campaign may only teach the candidate a higher term.
 		if !slices.ContainsFunc(slices.Repeat(ids, 2), func(id MemberID) bool {
+			scratch.expirePostponements()
 			scratch.beginStep(searchStep{id: id, kind: stepLateCampaign})
 			scratch.runUntilIdle(majority)
 			return len(scratch.committedTerms) > committedCount
