@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
@@ -284,10 +285,13 @@ func (v *View) ScanHistory(fromRevision, toRevision int64, filter RangeFilter, s
 	return v.state.readHistory(v.epoch, fromRevision, eventScan{toRevision: toRevision, selectKeys: selectKeys}, filter, visit)
 }
 
-func (s *state) readHistory(pinned *epoch, fromRevision int64, scan eventScan, filter RangeFilter, visit func(*Event) bool) error {
+func (s *state) readHistory(pinned *epoch, fromRevision int64, options eventScan, filter RangeFilter, visit func(*Event) bool) error {
 	if fromRevision < pinned.compactRevision {
 		return ErrCompacted
 	}
+	scan := eventScanPool.Get().(*eventScan)
+	defer scan.releaseScan()
+	*scan = options
 	if scan.state, scan.toRevision = s, min(scan.toRevision, s.revision.Load()); fromRevision > scan.toRevision {
 		return nil
 	}
@@ -321,6 +325,14 @@ type eventScan struct {
 	cachesDeletedKeys bool
 	decoded           Event
 	groupKeys         [cacheline.GroupLength][]byte
+}
+
+// An eventScan escapes through its callbacks, and each poller starts hundreds a second.
+var eventScanPool = sync.Pool{New: func() any { return new(eventScan) }}
+
+func (s *eventScan) releaseScan() {
+	*s = eventScan{}
+	eventScanPool.Put(s)
 }
 
 // visitDeletion derives the events of d only while it is pending, because that passes every key that was created in its range since.
