@@ -94,6 +94,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
 | | [replica-cpu](replica-cpu.md) | Where a direct request's CPU time goes, what the slowest reads wait for, and one executor |
+| | [where-the-time-goes-one-machine](where-the-time-goes-one-machine.md) | The latency and the CPU time of `fleet` beside their limits, and what stands in the way |
 | | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
