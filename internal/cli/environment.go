@@ -18,7 +18,7 @@ const environmentPrefix = "QUORATE_"
 var commandScopedFlags = []string{
 	"grant-permission-prefix", "revoke-permission-prefix",
 	"lock-shared", "lock-capacity", "lock-weight", "lock-any", "lock-adopt", "lock-transfer", "submit-id", "submit-lines",
-	"run-timeout", "add-by", "lock-now", "lock-force", "remove-force", "serve-ambiguous-contenders", "put-ttl", "del-prefix", "proxy-history-size", "proxy-listen-health", "proxy-pprof", "restore-revision", "import-revision", "export-revision", "trust-disk-witness-dir", "top-sort", "du-sort",
+	"run-timeout", "promote-force", "promote-accept-data-loss", "promote-revision", "locks-history", "add-by", "lock-now", "lock-force", "remove-force", "serve-ambiguous-contenders", "put-ttl", "del-prefix", "proxy-history-size", "proxy-listen-health", "proxy-pprof", "restore-revision", "import-revision", "export-revision", "trust-disk-witness-dir", "top-sort", "du-sort",
 }
 
 func getVariableName(command *cobra.Command, flag *pflag.Flag) string {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -38,7 +39,7 @@ type contenderJSON struct {
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "locks [PREFIX]",
+		Use:   "locks [PREFIX | --history NAME]",
 		Short: "List locks, semaphores and work queues with their holders and waiters",
 		Long: "List held locks with their owners, fencing tokens, remaining TTLs and waiters.\n" +
 			"A key with a lease that is not in a lock's queue is listed as kind \"key\", the form of a try-lock.",
@@ -46,10 +47,17 @@ func newLocksCommand() *cobra.Command {
 	}
 	options := addConnectionFlags(command)
 	options.setKeyCompletion(command)
+	history := addLockHistoryFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var prefix string
 		if len(arguments) > 0 {
 			prefix = arguments[0]
+		}
+		if history.isSelected {
+			return history.printHistory(command, prefix, options.isJSON)
+		}
+		if command.Flags().Changed("since") && !isFromEnvironment(command.Flags().Lookup("since")) {
+			return errors.New("--since needs --history")
 		}
 		return options.runWithLibraryClient(command, func(store *client.Client) error {
 			ctx, cancel := options.newRequestContext(command.Context())

@@ -77,7 +77,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newQuotaCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
-		newArchiveCommand(),
+		newArchiveCommand(), newStandbyCommand(),
 		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(), newRevokeCommand(),
 		newUserCommand(), newRoleCommand(), newAuthCommand(),
 	)

@@ -26,7 +26,7 @@ const (
 func newServeCommand() *cobra.Command {
 	var config server.Config
 	var logging logFlags
-	var readMode string
+	var readMode, standbyLocation string
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -39,6 +39,11 @@ func newServeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Logger = logging.buildLogger(command)
 			config.UseLeaderLease = readMode == "lease"
+			if standbyLocation != "" {
+				if err := runStandby(command.Context(), standbyLocation, config); err != nil || command.Context().Err() != nil {
+					return err
+				}
+			}
 			err := server.Run(command.Context(), config)
 			switch {
 			case errors.Is(err, replica.ErrDiverged), errors.Is(err, server.ErrAmbiguousContenders):
@@ -58,6 +63,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
 	addZoneFlag(flags, &config.Zone)
 	flags.Var((*zoneFlag)(&config.LeaderZone), "leader-zone", "zone whose replicas lead while one of them is healthy")
+	flags.StringVar(&standbyLocation, "standby-of", "", "while the data directory is empty, follow the archive at this `location` until promoted")
 	flags.BoolVar(&config.IsSpare, "spare", false, "while this replica is a learner, let the leader promote it in place of a dead voter")
 	flags.DurationVar(&config.SpareDelay, "spare-delay", 5*time.Minute, "time for which a voter must be dead, and this --spare be up, before the replacement")
 

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -147,8 +149,9 @@ type restoreOptions struct {
 	cluster  []string
 	revision int64
 	// keepsLocks is that of backup.LockPolicy.
-	keepsLocks       bool
-	restoreDelay     time.Duration
+	keepsLocks bool
+	// restoreDelay is nil for the default.
+	restoreDelay     *time.Duration
 	formerClusterIDs []uint64
 }
 
@@ -175,50 +178,65 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	if err := o.target.Validate(); err != nil {
 		return err
 	}
-	if o.restoreDelay < 0 || o.restoreDelay > maxRestoreDelayFlag {
-		return fmt.Errorf("--%s is %v, expected 0s to %v", restoreDelayFlag, o.restoreDelay, maxRestoreDelayFlag)
+	if err := o.checkRestoreDelay(); err != nil {
+		return err
 	}
 	machine, err := loadState()
 	if err != nil {
 		return err
 	}
-	store := machine.GetStore()
-	result := restoreResult{SourceRevision: store.GetRevision()}
-	revision, err := backup.ResolveRevision(result.SourceRevision, o.revision, time.Now())
+	result, err := o.writeState(command.Context(), machine, command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
-	machine.AddAncestors(o.formerClusterIDs...)
-	locks := o.chooseLockPolicy(command, machine)
-	identity, err := backup.RestoreState(command.Context(), machine, revision, locks, o.target)
-	if err != nil {
-		return err
-	}
-	result.ClusterID = formatID(identity.ClusterID)
-	result.KeyCount = store.GetSizes().KeyCount
-	result.Revision = store.GetRevision()
-	result.RestoreDelaySeconds = locks.RestoreDelay.Seconds()
-	result.AncestorIDs = formatIDs(machine.GetOrigin().AncestorIDs)
 	if isJSON {
 		return printJSON(command.OutOrStdout(), result)
 	}
-	output := command.OutOrStdout()
-	fmt.Fprintf(output, "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n",
-		result.KeyCount, result.SourceRevision, o.target.DataDirectory, result.ClusterID, result.Revision)
-	if !locks.KeepsLocks {
-		fmt.Fprintf(output, "all locks have ended; new locks and leased keys are refused for the first %v\n",
-			locks.RestoreDelay)
+	result.printText(command.OutOrStdout())
+	return nil
+}
+
+// writeState makes machine the first state of a new cluster.
+func (o *restoreOptions) writeState(ctx context.Context, machine *fsm.Machine, warnings io.Writer) (*restoreResult, error) {
+	store := machine.GetStore()
+	sourceRevision := store.GetRevision()
+	revision, err := backup.ResolveRevision(sourceRevision, o.revision, time.Now())
+	if err != nil {
+		return nil, err
 	}
-	if len(result.AncestorIDs) > 0 {
-		fmt.Fprintf(output, "running proxies and packages follow from cluster %s\n",
-			strings.Join(result.AncestorIDs, ", "))
-	} else if !locks.KeepsLocks {
+	machine.AddAncestors(o.formerClusterIDs...)
+	locks := o.chooseLockPolicy(warnings, machine)
+	identity, err := backup.RestoreState(ctx, machine, revision, locks, o.target)
+	if err != nil {
+		return nil, err
+	}
+	return &restoreResult{
+		ClusterID:           formatID(identity.ClusterID),
+		KeyCount:            store.GetSizes().KeyCount,
+		SourceRevision:      sourceRevision,
+		Revision:            store.GetRevision(),
+		RestoreDelaySeconds: locks.RestoreDelay.Seconds(),
+		AncestorIDs:         formatIDs(machine.GetOrigin().AncestorIDs),
+		KeepsLocks:          locks.KeepsLocks,
+		DataDirectory:       o.target.DataDirectory,
+		Members:             peer.FormatSeeds(o.target.Seeds),
+	}, nil
+}
+
+func (r *restoreResult) printText(output io.Writer) {
+	fmt.Fprintf(output, "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n",
+		r.KeyCount, r.SourceRevision, r.DataDirectory, r.ClusterID, r.Revision)
+	if !r.KeepsLocks {
+		fmt.Fprintf(output, "all locks have ended; new locks and leased keys are refused for the first %v\n",
+			time.Duration(r.RestoreDelaySeconds*float64(time.Second)).Round(time.Millisecond))
+	}
+	if len(r.AncestorIDs) > 0 {
+		fmt.Fprintf(output, "running proxies and packages follow from cluster %s\n", strings.Join(r.AncestorIDs, ", "))
+	} else if !r.KeepsLocks {
 		fmt.Fprintln(output, "the source names no cluster: "+
 			"restart running proxies and packages, or restore with --former-cluster-id")
 	}
-	fmt.Fprintf(output, "start every member with --cluster %s, the others with empty data directories\n",
-		peer.FormatSeeds(o.target.Seeds))
-	return nil
+	fmt.Fprintf(output, "start every member with --cluster %s, the others with empty data directories\n", r.Members)
 }
 
 func formatIDs(ids []uint64) (texts []string) {
@@ -236,6 +254,9 @@ type restoreResult struct {
 
 	RestoreDelaySeconds float64  `json:"restore_delay_seconds"`
 	AncestorIDs         []string `json:"ancestor_cluster_ids"`
+	KeepsLocks          bool     `json:"keeps_locks"`
+	DataDirectory       string   `json:"data_directory"`
+	Members             string   `json:"members"`
 }
 
 func newSnapshotRestoreCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,8 +51,7 @@ func addAmbiguousFlag(command *cobra.Command, choice *fsm.AmbiguousChoice) {
 
 // addSuccessionFlags adds the flags that relate a new cluster to the former one.
 func (o *restoreOptions) addSuccessionFlags(command *cobra.Command) {
-	command.Flags().DurationVar(&o.restoreDelay, restoreDelayFlag, 0,
-		"refuse new locks and leased keys for this long after the start (default: the holders' longest TTL, 30s to 5m)")
+	addRestoreDelayFlag(command, &o.restoreDelay)
 	command.Flags().Func("former-cluster-id", "also let the clients of the cluster with this `ID` follow; repeatable",
 		func(text string) error {
 			var id clusterIDFlag
@@ -61,16 +61,36 @@ func (o *restoreOptions) addSuccessionFlags(command *cobra.Command) {
 		})
 }
 
-// chooseLockPolicy also warns of the holders that may outlast the delay, and of clients that will not follow.
-func (o *restoreOptions) chooseLockPolicy(command *cobra.Command, machine *fsm.Machine) backup.LockPolicy {
+// addRestoreDelayFlag leaves delay nil unless the flag is given.
+func addRestoreDelayFlag(command *cobra.Command, delay **time.Duration) {
+	command.Flags().Func(restoreDelayFlag,
+		"refuse new locks and leased keys for this `duration` after the start (default: the holders' longest TTL, 30s to 5m)",
+		func(text string) error {
+			duration, err := time.ParseDuration(strings.TrimSpace(text))
+			*delay = &duration
+			return err
+		})
+}
+
+func (o *restoreOptions) checkRestoreDelay() error {
+	if delay := o.restoreDelay; delay != nil && (*delay < 0 || *delay > maxRestoreDelayFlag) {
+		return fmt.Errorf("--%s is %v, expected 0s to %v", restoreDelayFlag, *delay, maxRestoreDelayFlag)
+	}
+	return nil
+}
+
+// chooseLockPolicy also warns of the holders that may outlast the delay.
+func (o *restoreOptions) chooseLockPolicy(warnings io.Writer, machine *fsm.Machine) backup.LockPolicy {
 	if o.keepsLocks {
 		return backup.LockPolicy{KeepsLocks: true}
 	}
-	delay := o.restoreDelay
-	if !command.Flags().Changed(restoreDelayFlag) {
+	var delay time.Duration
+	if o.restoreDelay != nil {
+		delay = *o.restoreDelay
+	} else {
 		delay = backup.ChooseRestoreDelay(machine)
 	}
-	warnOfLongLeases(command.ErrOrStderr(), machine, delay)
+	warnOfLongLeases(warnings, machine, delay)
 	return backup.LockPolicy{RestoreDelay: delay}
 }
 

@@ -52,6 +52,9 @@ func NewReplayer(base *snapshot.Snapshot) (*Replayer, error) {
 // GetVerifiedHashCount returns the number of state hashes that equaled those of a majority of the replicas.
 func (r *Replayer) GetVerifiedHashCount() int { return r.hashes.verifiedCount }
 
+// HasFailed reports whether the replay has ended for good.
+func (r *Replayer) HasFailed() bool { return r.err != nil }
+
 // ApplyEntries applies entries, which must continue Position.
 func (r *Replayer) ApplyEntries(entries []raft.Entry) error {
 	r.reader.unreadEntries = entries

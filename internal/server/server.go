@@ -100,6 +100,22 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
+// CheckConfig finds the errors of Run that depend on no data directory, and returns the members of a new cluster.
+func CheckConfig(config Config) (seeds raft.Membership, err error) {
+	if err := config.validateFlags(); err != nil {
+		return nil, err
+	}
+	config.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, memory.ReadLimitBytes())
+	if err := config.fitMemoryLimit(); err != nil {
+		return nil, err
+	}
+	s := &server{config: config}
+	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
+		return nil, err
+	}
+	return s.peerOptions.Seeds, s.loadTLS()
+}
+
 // runMember serves under one identity, until the replica stops.
 func (s *server) runMember(ctx context.Context) (err error) {
 	config := s.config

@@ -250,6 +250,8 @@ func TestGapIsStatedAndFollowedByBase(t *testing.T) {
 	archiver := startArchiver(t, c, location)
 	waitUntilArchived(t, c, location)
 	archivedRevision := putAndArchive(t, c, location, "before")
+	standby := startStandby(t, location, 1).Replicas[0]
+	waitForStandby(t, standby, archivedRevision)
 	archiver.Kill()
 	client, value := c.NewClient(), make([]byte, 1<<20)
 	// The WAL keeps 128 MiB and its open segment.
@@ -263,7 +265,7 @@ func TestGapIsStatedAndFollowedByBase(t *testing.T) {
 	c.StartAll()
 	archiver.Start()
 	waitForMetric(t, archiver.metricsAddress, "quorate_archive_gaps_total", func(count float64) bool { return count == 1 })
-	putAndArchive(t, c, location, "after")
+	waitForStandby(t, standby, putAndArchive(t, c, location, "after"))
 	report := verifyArchive(t, location)
 	if len(report.Intervals) != 2 || report.Intervals[0].Gap == nil || report.Intervals[0].LastRevision != archivedRevision {
 		t.Fatalf("report is %+v, expected a gap after revision %d", report, archivedRevision)

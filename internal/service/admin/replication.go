@@ -57,6 +57,7 @@ func (s *replicationService) FollowLog(
 ) error {
 	ctx := stream.Context()
 	logOutcome := s.audit.BeginAction(ctx, "archive.followLog")
+	barrierTime := clock.ReadMonotonic()
 	err := s.authorizeFollower(ctx, request.ClusterId)
 	logOutcome(err)
 	if err != nil {
@@ -70,8 +71,9 @@ func (s *replicationService) FollowLog(
 	}
 	position, err := s.findStartPosition(request)
 	for err == nil {
-		if position, err = s.sendAppliedEntries(stream, position); err == nil {
+		if position, err = s.sendAppliedEntries(stream, position, barrierTime); err == nil {
 			clock.SleepUntilTick(ctx, followInterval)
+			barrierTime = clock.ReadMonotonic()
 			err = s.authorizeBackup(ctx)
 		}
 	}
@@ -114,7 +116,7 @@ func newUnavailableEntryError(index uint64, err error) error {
 
 // sendAppliedEntries sends one or more batches, and returns the position of the last entry.
 func (s *replicationService) sendAppliedEntries(
-	stream replicationpb.Replication_FollowLogServer, position raft.Position,
+	stream replicationpb.Replication_FollowLogServer, position raft.Position, barrierTime time.Duration,
 ) (raft.Position, error) {
 	appliedIndex := s.node.Replica.GetAppliedIndex()
 	for {
@@ -129,6 +131,7 @@ func (s *replicationService) sendAppliedEntries(
 		}
 		batch.AppliedLogTimeNanoseconds = int64(s.node.Machine.GetLogTime())
 		batch.IsCurrent = position.Index == appliedIndex
+		batch.BarrierAgeNanoseconds = int64(clock.ReadMonotonic() - barrierTime)
 		if err := stream.Send(batch); err != nil || batch.IsCurrent {
 			return position, err
 		}

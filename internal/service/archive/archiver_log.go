@@ -204,7 +204,7 @@ func (w *logWriter) addBatch(ctx context.Context, batch receivedBatch) error {
 	w.entries = append(w.entries, batch.Entries...)
 	w.entryBytes += proto.Size(batch.LogBatch)
 	if batch.IsCurrent {
-		w.currentTime = batch.receiveTime
+		w.currentTime = batch.receiveTime.Add(-time.Duration(batch.BarrierAgeNanoseconds))
 	}
 	if w.entryBytes >= maxSegmentBytes {
 		return w.flushEntries(ctx)

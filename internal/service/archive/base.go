@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"time"
 
@@ -63,8 +62,8 @@ func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, e
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
-		return nil, newObjectError(name, "is damaged: it does not end after its checksum")
+	if _, err := reader.ReadByte(); err == nil {
+		return nil, newObjectError(name, "is damaged: bytes follow its checksum")
 	}
 	replayer, err := replica.NewReplayer(saved)
 	if err != nil {

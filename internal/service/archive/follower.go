@@ -84,7 +84,10 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 		if read.err != nil {
 			return read.err
 		}
-		if err := errors.Join(ctx.Err(), f.applySegment(read.segment)); err != nil {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := f.applySegment(read.segment); err != nil {
 			return err
 		}
 		f.lastSegmentIndex = read.firstIndex

@@ -81,6 +81,12 @@ func checkRevision(store *mvcc.Store, revision int64, hasHistory bool) error {
 	return nil
 }
 
+// CheckRevision returns the error that RestoreState would give for revision.
+func CheckRevision(machine *fsm.Machine, revision int64) error {
+	store := machine.GetStore()
+	return checkRevision(store, revision, store.GetCompactRevision() < store.GetRevision())
+}
+
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
 func RestoreState(
@@ -90,8 +96,7 @@ func RestoreState(
 	if err := target.Validate(); err != nil {
 		return identity, err
 	}
-	store := machine.GetStore()
-	if err := checkRevision(store, revision, store.GetCompactRevision() < store.GetRevision()); err != nil {
+	if err := CheckRevision(machine, revision); err != nil {
 		return identity, err
 	}
 	machine.PrepareNewCluster(revision, []byte(rand.Text()))

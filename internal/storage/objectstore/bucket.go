@@ -105,7 +105,25 @@ func (b *bucketStore) WriteObject(ctx context.Context, name string, content io.R
 
 func (b *bucketStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
 	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.getKey(name), minio.GetObjectOptions{})
-	return content, b.convertError(name, err)
+	if err != nil {
+		return nil, b.convertError(name, err)
+	}
+	return responseBody{content}, nil
+}
+
+var errInterruptedResponse = errors.New("the connection ended before the object did")
+
+// responseBody keeps a reader from taking a broken connection for a truncated object.
+type responseBody struct {
+	io.ReadCloser
+}
+
+func (r responseBody) Read(buffer []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(buffer)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errInterruptedResponse
+	}
+	return byteCount, err
 }
 
 func (b *bucketStore) ListObjects(ctx context.Context, directory, afterName string) (names []string, _ error) {

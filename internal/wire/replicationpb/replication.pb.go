@@ -233,9 +233,11 @@ type LogBatch struct {
 	AppliedLogTimeNanoseconds int64 `protobuf:"varint,4,opt,name=applied_log_time_nanoseconds,json=appliedLogTimeNanoseconds,proto3" json:"applied_log_time_nanoseconds,omitempty"`
 	// The stream now holds every write that was acknowledged before the replica's latest read barrier.
 	// A replica with a quorum sends such a batch several times a second.
-	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The time since the start of that barrier.
+	BarrierAgeNanoseconds int64 `protobuf:"varint,6,opt,name=barrier_age_nanoseconds,json=barrierAgeNanoseconds,proto3" json:"barrier_age_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
@@ -301,6 +303,13 @@ func (x *LogBatch) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *LogBatch) GetBarrierAgeNanoseconds() int64 {
+	if x != nil {
+		return x.BarrierAgeNanoseconds
+	}
+	return 0
 }
 
 type ReadBaseRequest struct {
@@ -515,7 +524,7 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05after\x18\x02 \x01(\v2\x17.quorate.v1.LogPositionR\x05after\x12\x1f\n" +
 	"\vaccepts_gap\x18\x03 \x01(\bR\n" +
-	"acceptsGap\"\xe8\x01\n" +
+	"acceptsGap\"\xa0\x02\n" +
 	"\bLogBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -523,7 +532,8 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x14.quorate.v1.LogEntryR\aentries\x12?\n" +
 	"\x1capplied_log_time_nanoseconds\x18\x04 \x01(\x03R\x19appliedLogTimeNanoseconds\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x05 \x01(\bR\tisCurrent\"0\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\x126\n" +
+	"\x17barrier_age_nanoseconds\x18\x06 \x01(\x03R\x15barrierAgeNanoseconds\"0\n" +
 	"\x0fReadBaseRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"y\n" +

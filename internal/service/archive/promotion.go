@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/netaddr"
+)
+
+const (
+	// probeTimeout exceeds the round trip between two sites.
+	probeTimeout = time.Second
+	// An archive whose head has not moved for minQuietTime has no working cluster and archiver.
+	// maxQuietWait leaves time for the last segment of a cluster that has just stopped.
+	minQuietTime = 3 * segmentInterval
+	maxQuietWait = minQuietTime + 2*segmentInterval
+	// finalReadTimeout keeps a store that was lost with the cluster from delaying the promotion.
+	finalReadTimeout = 3 * time.Second
+)
+
+// PromotionOptions lists what the operator accepts.
+type PromotionOptions struct {
+	// IsForced promotes although the former cluster may still run.
+	IsForced bool `json:"force"`
+	// AcceptsDataLoss promotes although the standby has not read the archive to its end.
+	AcceptsDataLoss bool `json:"accept_data_loss"`
+}
+
+// PreparePromotion reads the rest of the archive, and returns the state unless options forbid the promotion.
+// The Standby stays usable until the caller changes that state. seeds are the members of the new cluster.
+func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions, seeds raft.Membership) (*fsm.Machine, error) {
+	if s.follower != nil && !options.IsForced {
+		if names := listAnsweringMembers(ctx, s.follower.Membership, seeds); len(names) > 0 {
+			return nil, fmt.Errorf("the former cluster still answers at %s: stop its replicas, or pass --force "+
+				"if no client can reach them; two clusters would grant the same locks", strings.Join(names, ", "))
+		}
+	}
+	for deadline := clock.ReadMonotonic() + maxQuietWait; s.follower != nil; {
+		readCtx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+		err := s.applySegments(readCtx)
+		cancel()
+		s.publishStatus(err)
+		now := clock.ReadMonotonic()
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case s.follower == nil:
+		case err != nil && !options.AcceptsDataLoss:
+			return nil, fmt.Errorf("the standby has not reached the end of the archive: %w; "+
+				"try again, or pass --accept-data-loss to promote the state that it has", err)
+		case options.IsForced || now-s.growthTime >= minQuietTime:
+			return s.follower.Machine, nil
+		case now > deadline:
+			return nil, fmt.Errorf("the archive still grows, so cluster %x runs: stop its replicas, or pass --force "+
+				"if no client can reach them; two clusters would grant the same locks", s.follower.archive.ClusterID)
+		default:
+			clock.SleepUnlessDone(ctx, standbyPollInterval)
+		}
+	}
+	return nil, fmt.Errorf("the standby has no state: %s", s.GetStatus().Problem)
+}
+
+// listAnsweringMembers needs no credentials: a member answers if it accepts a connection, as a frozen one also does.
+// It skips the members whose peer address now belongs to one of seeds.
+func listAnsweringMembers(ctx context.Context, members, seeds raft.Membership) (descriptions []string) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, member := range members {
+		if slices.ContainsFunc(seeds, func(seed raft.Member) bool { return seed.PeerAddress == member.PeerAddress }) {
+			continue
+		}
+		for _, address := range []string{member.PeerAddress, member.ClientAddress} {
+			probes.Go(func() {
+				conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", netaddr.StripScheme(address))
+				if err != nil {
+					return
+				}
+				conn.Close()
+				mutex.Lock()
+				defer mutex.Unlock()
+				descriptions = append(descriptions, fmt.Sprintf("%s (%s)", address, member.Name))
+			})
+		}
+	}
+	probes.Wait()
+	slices.Sort(descriptions)
+	return descriptions
+}

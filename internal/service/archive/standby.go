@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/storage/objectstore"
+)
+
+// standbyPollInterval is the pause of a standby that has reached the end of the archive.
+const standbyPollInterval = 250 * time.Millisecond
+
+// StandbyStatus is immutable.
+type StandbyStatus struct {
+	// ClusterID is 0 while the standby has no state.
+	ClusterID uint64 `json:"-"`
+	Revision  int64  `json:"revision"`
+	// CompleteTime is that of Follower.GetCompleteTime.
+	CompleteTime time.Time `json:"complete_time,omitzero"`
+	// Problem says why the standby is not at the end of the archive, or is empty.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Standby keeps the newest state of an archive in memory. Any goroutine may call GetStatus, and only one at a time the other methods.
+type Standby struct {
+	store     objectstore.Store
+	logger    *slog.Logger
+	startTime time.Time
+	status    atomic.Pointer[StandbyStatus]
+	// follower is nil until a base is loaded, and after its replay has failed.
+	follower *Follower
+	// isBlocked means that the follower needs a newer base, because of a gap or a bad object.
+	isBlocked bool
+	// minBaseIndex excludes the bases that a follower has passed, and badBases those that are damaged or foreign.
+	minBaseIndex uint64
+	badBases     map[Base]bool
+	// growthTime is the monotonic time at which the standby last found a newer head.
+	growthTime time.Duration
+	logLimiter rate.Sometimes
+}
+
+// NewStandby returns a Standby without state.
+func NewStandby(store objectstore.Store, logger *slog.Logger) *Standby {
+	s := &Standby{store: store, logger: logger, startTime: clock.ReadWallTime(), badBases: map[Base]bool{}}
+	s.logLimiter.Interval = failureLogInterval
+	s.status.Store(&StandbyStatus{Problem: "the standby is loading a base"})
+	return s
+}
+
+// GetStatus returns the status after the latest attempt to read the archive.
+func (s *Standby) GetStatus() StandbyStatus { return *s.status.Load() }
+
+// FollowArchive applies the archive as it grows, until ctx ends. It can be called again.
+func (s *Standby) FollowArchive(ctx context.Context) {
+	for ctx.Err() == nil {
+		var err error
+		if s.follower == nil || s.isBlocked {
+			err = s.loadNewerBase(ctx)
+		}
+		if s.follower != nil {
+			err = errors.Join(err, s.applySegments(ctx))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.publishStatus(err)
+		if err != nil {
+			s.logLimiter.Do(func() { s.logger.Warn("the standby cannot follow the archive", "error", err) })
+		}
+		clock.SleepUnlessDone(ctx, standbyPollInterval)
+	}
+}
+
+// loadNewerBase keeps the present state until the new one is complete, so that a promotion stays possible.
+func (s *Standby) loadNewerBase(ctx context.Context) error {
+	source, err := Open(ctx, s.store)
+	if err != nil {
+		return err
+	}
+	bases, err := source.ListBases(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(bases) == 0:
+		return ErrNoBase
+	case s.follower != nil && s.follower.archive.ClusterID != source.ClusterID:
+		return s.follower.archive.checkCluster(descriptionName, source.ClusterID)
+	}
+	bases = slices.DeleteFunc(bases, func(base Base) bool { return base.Index < s.minBaseIndex || s.badBases[base] })
+	if len(bases) == 0 {
+		return errors.New("the standby waits for a newer base")
+	}
+	base := bases[len(bases)-1]
+	follower, err := source.NewFollower(ctx, base)
+	if _, isBad := errors.AsType[*ObjectError](err); isBad {
+		s.badBases[base] = true
+		s.logger.Error("the standby cannot use a base", "error", err)
+	}
+	if err != nil {
+		return err
+	}
+	s.follower = follower
+	s.logger.Info("loaded a base", "name", base.GetName(), "revision", base.Revision)
+	s.publishStatus(errors.New("the standby is replaying the log"))
+	return nil
+}
+
+func (s *Standby) applySegments(ctx context.Context) error {
+	previousHead := s.follower.Head
+	err := s.follower.ApplySegments(ctx)
+	if !s.follower.Head.CurrentTime.Equal(previousHead.CurrentTime) {
+		s.growthTime = clock.ReadMonotonic()
+	}
+	_, isGap := errors.AsType[*GapError](err)
+	_, isBad := errors.AsType[*ObjectError](err)
+	s.isBlocked = isGap || isBad
+	s.minBaseIndex = max(s.minBaseIndex, s.follower.Position.Index+1)
+	if s.follower.HasFailed() {
+		s.logger.Error("the standby drops its state, and waits for the next base", "error", err)
+		s.follower = nil
+	}
+	return err
+}
+
+func (s *Standby) publishStatus(problem error) {
+	status := &StandbyStatus{}
+	if s.follower != nil {
+		status.ClusterID = s.follower.archive.ClusterID
+		status.Revision = s.follower.GetRevision()
+		status.CompleteTime = s.follower.GetCompleteTime()
+	}
+	if problem != nil {
+		status.Problem = problem.Error()
+	}
+	s.status.Store(status)
+}
+
+// RegisterMetrics adds the standby's metrics to registry.
+func (s *Standby) RegisterMetrics(registry prometheus.Registerer) {
+	addGauge(registry, "quorate_standby_lag_seconds", "Age of the standby's state, or of the process while it has none.",
+		func() float64 {
+			if status := s.GetStatus(); status.ClusterID != 0 {
+				return getAgeSeconds(status.CompleteTime)
+			}
+			return getAgeSeconds(s.startTime)
+		})
+	addGauge(registry, "quorate_standby_revision", "Revision of the standby's state.",
+		func() float64 { return float64(s.GetStatus().Revision) })
+}
