@@ -79,6 +79,11 @@ func newProxyCommand() *cobra.Command {
 	flags.BoolVar(&config.ReplacesProxy, "replace", false, "take over from the proxy that listens at --listen, if there is one, without failing a call")
 	flags.DurationVar(&config.LingerDuration, "linger", 0, "once replaced, wait for SIGTERM and then up to this long for open calls; for supervisors that restart a process that exits")
 	connection.addTransportFlags(flags, "")
+	flags.Func("standby-endpoints", "client `addresses` of a second site, to which the proxy moves once its standby is promoted",
+		func(text string) (err error) {
+			config.StandbyEndpoints, _, err = netaddr.ParseEndpoints(text)
+			return err
+		})
 	flags.Var((*clusterIDFlag)(&config.ClusterID), "cluster-id",
 		"serve only this cluster, or one that was restored from it (default: the first that answers)")
 	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")

@@ -39,6 +39,8 @@ const (
 type Options struct {
 	// Endpoints lists replicas, of which one suffices to discover the others, or other proxies.
 	Endpoints []string
+	// StandbyEndpoints lists those of a second site, to whose promoted standby the proxy moves.
+	StandbyEndpoints []string
 	// ClusterID restricts the proxy to that cluster and those restored from it. The default is the first that answers.
 	ClusterID uint64
 	// SocketName and AddressName are those of wire.Registration. Serve sets them.

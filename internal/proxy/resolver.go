@@ -67,7 +67,10 @@ func (r *resolver) lookUpName(ctx context.Context, name string) {
 // maintainEndpoints gives the router the configured endpoints and, unless the upstream is a proxy, the members.
 func (p *Proxy) maintainEndpoints(ctx context.Context) {
 	for resolutionCount := 0; ctx.Err() == nil; resolutionCount++ {
-		endpoints := p.resolver.resolveNames(ctx, p.options.Endpoints, connectTimeout)
+		endpoints := p.resolver.resolveNames(ctx, slices.Concat(p.options.Endpoints, p.options.StandbyEndpoints), connectTimeout)
+		for index := range endpoints {
+			endpoints[index].IsStandbySite = !slices.Contains(p.options.Endpoints, endpoints[index].Name)
+		}
 		if status := p.status.Load(); status.Tier == batchrpc.ReplicaTier {
 			for _, member := range p.resolver.resolveNames(ctx, status.MemberAddresses, connectTimeout) {
 				index := slices.IndexFunc(endpoints, func(known route.Endpoint) bool { return known.Address == member.Address })
@@ -77,7 +80,9 @@ func (p *Proxy) maintainEndpoints(ctx context.Context) {
 				endpoints[index].MemberAddress = member.Name
 			}
 		}
-		p.staleReads.setEndpoints(endpoints)
+		p.staleReads.setEndpoints(slices.DeleteFunc(slices.Clone(endpoints), func(endpoint route.Endpoint) bool {
+			return endpoint.IsStandbySite && endpoint.MemberAddress == ""
+		}))
 		p.routing.postInput(func(*rpc.FlushQueue) { p.routing.router.SetEndpoints(endpoints) })
 		// The second resolution discovers the leader.
 		if resolutionCount > 0 {

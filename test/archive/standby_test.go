@@ -65,7 +65,7 @@ func TestPromotedStandbyObeysTheRulesOfRestore(t *testing.T) {
 	_, err := runStandbyCommand(standby, "promote", "--force")
 	requireErrorText(t, err, "no state")
 	startArchiver(t, c, location)
-	proxied := c.StartProxyTo(append(c.GetEndpoints(), site.GetEndpoints()...)).NewClient()
+	proxied := c.StartProxy("--standby-endpoints", standby.ClientAddress).NewClient()
 	stopLoad := startLoad(t, proxied)
 	ctx := testutil.NewContext(t)
 	locks := coordinationpb.NewCoordinationClient(proxied.ActiveConnection())

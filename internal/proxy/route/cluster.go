@@ -35,16 +35,19 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 	case u.clusterID == r.ClusterID && r.rollback != nil:
 		return r.rollback
 	case u.clusterID == r.ClusterID:
+		r.moveToSite(u.endpointState)
 		return nil
 	case r.ClusterID == 0:
 	case !slices.Contains(status.AncestorIDs, r.ClusterID):
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x or one that was restored from it; "+
 			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
-	case !r.isClusterReplaced(status):
+	case r.isAtOtherSite(u.endpointState) && r.isSiteLost():
+	case r.isAtOtherSite(u.endpointState) || !r.isClusterReplaced(status):
 		r.recordForeignCluster(u.endpointState)
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run",
 			u.clusterID, r.ClusterID)
 	}
+	r.moveToSite(u.endpointState)
 	r.removeOtherUpstreams(u)
 	r.FormerClusterID = r.ClusterID
 	r.ClusterID = u.clusterID

@@ -51,6 +51,37 @@ func TestFirstAnswerOfRestoredClusterEndsBackoff(t *testing.T) {
 	}
 }
 
+func TestStandbySiteIsFollowedOnlyAfterLossOfOwnSite(t *testing.T) {
+	w := newWorld(t, 4, 1, "")
+	p := w.proxies[0]
+	p.endpoints[3].IsStandbySite = true
+	p.removeOtherUpstreams(nil)
+	promoted := &w.servers[3].status
+	promoted.Header.ClusterID = 2
+	promoted.AncestorIDs = []uint64{1}
+	w.runFor(time.Minute)
+	if p.ClusterID != 1 || p.endpoints[3].clusterID == 2 {
+		t.Fatalf("the proxy has cluster %d, and has probed cluster %d at the standby, expected no contact",
+			p.ClusterID, p.endpoints[3].clusterID)
+	}
+	// Two replicas fail their probes, but still accept connections.
+	w.servers[0].status = batchrpc.Status{}
+	for _, s := range w.servers[1:3] {
+		s.isDead = true
+	}
+	w.runFor(time.Minute)
+	if p.ClusterID != 1 || p.endpoints[3].clusterID != 2 {
+		t.Fatalf("the proxy has cluster %d, and has probed cluster %d at the standby, expected a refusal",
+			p.ClusterID, p.endpoints[3].clusterID)
+	}
+	w.servers[1].status = batchrpc.Status{}
+	w.servers[1].isDead = false
+	w.runFor(time.Minute)
+	if p.ClusterID != 2 || w.findServer(p.Active) != w.servers[3] {
+		t.Fatalf("the proxy has cluster %d and the upstream %v, expected the promoted standby", p.ClusterID, p.Active)
+	}
+}
+
 func TestUnrelatedClusterIsNeverFollowed(t *testing.T) {
 	w := newWorld(t, 3, 1, "")
 	for _, s := range w.servers {

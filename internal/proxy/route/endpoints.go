@@ -23,6 +23,8 @@ type Endpoint struct {
 	MemberAddress string
 	// IsDiscovered marks an address that only a member advertises. On this machine it may lead elsewhere.
 	IsDiscovered bool
+	// IsStandbySite marks a configured address of the site that takes over when the first one is lost.
+	IsStandbySite bool
 }
 
 // endpointState is what outlasts the connections to an Endpoint.
@@ -76,6 +78,7 @@ func (r *Router) selectEndpoint(isEligible func(*endpointState) bool) *endpointS
 	for _, e := range r.endpoints {
 		switch {
 		case r.now < e.retryTime || !isEligible(e):
+		case r.isAtOtherSite(e) && r.Outage < replacementOutage:
 		case r.isInOtherZone(e):
 			remote = append(remote, e)
 		default:
@@ -96,7 +99,7 @@ func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	configuredCount, replacedCount := 0, 0
 	// A replica without a quorum, or a frozen one, cannot name its cluster, but it still accepts connections.
 	successorCount, survivorCount := 0, 0
-	for _, e := range r.endpoints {
+	for e := range r.listSiteEndpoints {
 		if e.clusterID == status.Header.ClusterID {
 			successorCount++
 		} else if !e.isGone {
@@ -111,5 +114,5 @@ func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	}
 	// One of two suffices if it is a proxy that has left the same cluster by this rule.
 	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.FormerClusterID == r.ClusterID)
-	return hasMajority && successorCount > survivorCount && (successorCount == len(r.endpoints) || r.Outage >= replacementOutage)
+	return hasMajority && successorCount > survivorCount && (successorCount == r.countSiteEndpoints() || r.Outage >= replacementOutage)
 }

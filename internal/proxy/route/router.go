@@ -86,6 +86,8 @@ type Router struct {
 	endpoints []*endpointState
 	upstreams []*Upstream
 	traffic   Traffic
+	// isAtStandbySite is the Endpoint.IsStandbySite of the site that has the cluster ClusterID.
+	isAtStandbySite bool
 	// rollback is set once the cluster ClusterID has lost a revision.
 	rollback *RollbackError
 	// now is the time of the latest input.
@@ -293,7 +295,7 @@ func (r *Router) connectUpstreams() (nextTime time.Duration) {
 		// The leader would otherwise be every proxy's standby, and receive the reads of any slow follower.
 		requiredCount++
 	}
-	if responsiveCount >= min(requiredCount, max(len(r.endpoints), 1)) || (len(r.upstreams) >= maxUpstreamCount && r.Outage < replacementOutage) {
+	if responsiveCount >= min(requiredCount, max(r.countSiteEndpoints(), 1)) || (len(r.upstreams) >= maxUpstreamCount && r.Outage < replacementOutage) {
 		return never
 	}
 	isConnecting := slices.ContainsFunc(r.upstreams, func(u *Upstream) bool { return u.Status == nil })

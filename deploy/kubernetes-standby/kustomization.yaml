@@ -1,0 +1,17 @@
+# The second site. quorate-0 is the standby, and the other replicas wait for its promotion:
+#   kubectl -n quorate exec quorate-0 -- quorate standby promote --data-dir /var/lib/quorate/data
+# Afterwards, apply ../kubernetes instead.
+resources: [../kubernetes]
+patches:
+  - patch: |
+      apiVersion: apps/v1
+      kind: StatefulSet
+      metadata: {name: quorate, namespace: quorate}
+      spec:
+        template:
+          spec:
+            containers:
+              - name: quorate
+                envFrom:
+                  # It sets QUORATE_STANDBY_OF, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+                  - secretRef: {name: quorate-standby}
