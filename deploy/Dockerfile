@@ -7,6 +7,8 @@ RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X quorate/internal/platfor
     && mkdir -m 0700 /data
 
 FROM scratch
+# An archive in a bucket needs the public CAs.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /quorate /usr/local/bin/quorate
 COPY --from=build --chown=65532:65532 /data /var/lib/quorate
 USER 65532:65532

@@ -1,16 +1,16 @@
 # Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "quorate".
-# The names of the proxies' jobs also contain "proxy" or "proxies".
+# The names of the proxies' jobs also contain "proxy" or "proxies", those of archivers "archiver", and that of a standby "standby".
 groups:
   - name: quorate
     rules:
       - alert: QuorateReplicaDown
-        expr: up{job=~"quorate.*", job!~".*prox(y|ies).*"} == 0
+        expr: up{job=~"quorate.*", job!~".*(prox(y|ies)|archiver|standby).*"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart it with its usual command."
       - alert: QuorateClusterUnavailable
-        expr: count by (job) (up{job=~"quorate.*", job!~".*prox(y|ies).*"} unless on (job, instance) quorate_proxy_refused_calls_total) unless on (job) quorate_is_available == 1
+        expr: count by (job) (up{job=~"quorate.*", job!~".*(prox(y|ies)|archiver|standby).*"} unless on (job, instance) quorate_proxy_refused_calls_total) unless on (job) quorate_is_available == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -127,3 +127,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The proxies of {{ $labels.job }} refuse calls because of overload. `quorate top` names the busiest clients."
+      - alert: QuorateArchiveBehind
+        expr: min by (job) (quorate_archive_lag_seconds) > 10 or max by (job) (up{job=~"quorate.*archiver.*"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No archiver of {{ $labels.job }} keeps up, so a disaster would lose recent writes. Their logs give the reason."
+      - alert: QuorateArchiveGap
+        expr: quorate_archive_gaps_total > 0 unless quorate_archive_gaps_total offset 1h == quorate_archive_gaps_total
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} missed a part of the log. `quorate archive verify` shows what can be restored."
+      - alert: QuorateArchiveBaseOverdue
+        expr: min by (job) (quorate_archive_base_overdue_seconds) > 1800
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} writes no base, so restores take longer and the archive grows."
+      - alert: QuorateStandbyBehind
+        expr: >-
+          quorate_standby_lag_seconds > 30
+          or (up{job=~"quorate.*standby.*"} unless on (job, instance) quorate_standby_lag_seconds)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is behind, down or no standby. `quorate standby status` gives the reason."

@@ -1,5 +1,6 @@
 # The second site. quorate-0 is the standby, and the other replicas wait for its promotion:
 #   kubectl -n quorate exec quorate-0 -- quorate standby promote --data-dir /var/lib/quorate/data
+# Both sites use the same names, so the command cannot probe the former replicas. It still refuses while the archive grows.
 # Afterwards, apply ../kubernetes instead.
 resources: [../kubernetes]
 patches:
@@ -12,6 +13,8 @@ patches:
           spec:
             containers:
               - name: quorate
+                env:
+                  - {name: QUORATE_STANDBY_MEMBER, value: quorate-0}
                 envFrom:
                   # It sets QUORATE_STANDBY_OF, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
                   - secretRef: {name: quorate-standby}

@@ -26,7 +26,7 @@ const (
 func newServeCommand() *cobra.Command {
 	var config server.Config
 	var logging logFlags
-	var readMode, standbyLocation string
+	var readMode, standbyLocation, standbyName string
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -40,7 +40,8 @@ func newServeCommand() *cobra.Command {
 			config.Logger = logging.buildLogger(command)
 			config.UseLeaderLease = readMode == "lease"
 			if standbyLocation != "" {
-				if err := runStandby(command.Context(), standbyLocation, config); err != nil || command.Context().Err() != nil {
+				err := runStandby(command.Context(), standbyLocation, standbyName, config)
+				if err != nil || command.Context().Err() != nil {
 					return err
 				}
 			}
@@ -64,6 +65,7 @@ func newServeCommand() *cobra.Command {
 	addZoneFlag(flags, &config.Zone)
 	flags.Var((*zoneFlag)(&config.LeaderZone), "leader-zone", "zone whose replicas lead while one of them is healthy")
 	flags.StringVar(&standbyLocation, "standby-of", "", "while the data directory is empty, follow the archive at this `location` until promoted")
+	flags.StringVar(&standbyName, "standby-member", "", "`name` of the one member that obeys --standby-of, if all get the same flags (default: this one)")
 	flags.BoolVar(&config.IsSpare, "spare", false, "while this replica is a learner, let the leader promote it in place of a dead voter")
 	flags.DurationVar(&config.SpareDelay, "spare-delay", 5*time.Minute, "time for which a voter must be dead, and this --spare be up, before the replacement")
 

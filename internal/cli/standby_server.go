@@ -10,12 +10,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 	"weak"
 
 	"quorate/internal/platform/memory"
+	"quorate/internal/raft"
 	"quorate/internal/server"
 	"quorate/internal/service/archive"
 	"quorate/internal/service/backup"
@@ -41,12 +43,24 @@ type pendingPromotion struct {
 }
 
 // runStandby returns when the data directory holds a cluster, which it may do from the start, or when ctx ends.
-func runStandby(ctx context.Context, location string, config server.Config) error {
+// It returns at once if memberName is that of another member.
+func runStandby(ctx context.Context, location, memberName string, config server.Config) error {
+	// A wrong flag must not wait for the promotion.
+	seeds, err := server.CheckConfig(config)
+	if err != nil {
+		return err
+	}
+	if memberName != "" && memberName != config.Name {
+		if !slices.ContainsFunc(seeds, func(seed raft.Member) bool { return seed.Name == memberName }) {
+			return fmt.Errorf("--cluster has no entry for --standby-member %q", memberName)
+		}
+		return nil
+	}
 	store, err := objectstore.Open(location)
 	if err != nil {
 		return fmt.Errorf("--standby-of: %w", err)
 	}
-	formerStore, err := serveUntilPromoted(ctx, store, config)
+	formerStore, err := serveUntilPromoted(ctx, store, seeds, config)
 	if err == nil && formerStore.Value() != nil {
 		// The replica loads its own copy.
 		memory.WaitUntilCollected(ctx, formerStore)
@@ -55,17 +69,13 @@ func runStandby(ctx context.Context, location string, config server.Config) erro
 }
 
 func serveUntilPromoted(
-	ctx context.Context, store objectstore.Store, config server.Config,
+	ctx context.Context, store objectstore.Store, seeds raft.Membership, config server.Config,
 ) (formerStore weak.Pointer[mvcc.Store], err error) {
 	s := &standbyServer{
 		standby:    archive.NewStandby(store, config.Logger),
-		target:     backup.Target{Name: config.Name, DataDirectory: config.DataDirectory},
+		target:     backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Seeds: seeds},
 		logger:     config.Logger,
 		promotions: make(chan pendingPromotion),
-	}
-	// A wrong flag must not wait for the promotion.
-	if s.target.Seeds, err = server.CheckConfig(config); err != nil {
-		return formerStore, err
 	}
 	requestListener, releaseDirectory, err := listenInEmptyDirectory(config.DataDirectory)
 	if requestListener == nil {

@@ -24,9 +24,9 @@ import (
 // startStandby starts a second site whose first replica is the standby. The others wait for it.
 func startStandby(t *testing.T, location string, replicaCount int) *cluster.Cluster {
 	site := cluster.New(t, cluster.Options{ReplicaCount: replicaCount})
-	standby := site.Replicas[0]
-	standby.Arguments = append(standby.Arguments, "--standby-of", location, "--listen-health", standby.Host+":12381")
 	for _, replica := range site.Replicas {
+		replica.Arguments = append(replica.Arguments,
+			"--standby-of", location, "--standby-member", "n1", "--listen-health", replica.Host+":12381")
 		replica.Start()
 	}
 	return site
@@ -199,4 +199,6 @@ func TestStandbyChecksItsFlagsAtStart(t *testing.T) {
 	t.Parallel()
 	_, err := cluster.RunQuorate("serve", "--standby-of", t.TempDir(), "--data-dir", t.TempDir(), "--cert-file", "absent", "--key-file", "absent")
 	requireErrorText(t, err, "absent")
+	_, err = cluster.RunQuorate("serve", "--standby-of", t.TempDir(), "--data-dir", t.TempDir(), "--standby-member", "misspelled")
+	requireErrorText(t, err, "no entry for --standby-member")
 }

@@ -48,6 +48,17 @@ func applyManifests(t *testing.T, flags []string) map[string]workloadSpec {
 	return specsByKind
 }
 
+func TestAPIServerAcceptsArchiverAndStandby(t *testing.T) {
+	t.Parallel()
+	flags := append(startAPIServerWithNamespace(t), "apply", "--validate=strict", "--output=json")
+	for directory, expectedText := range map[string]string{"archiver": "--listen-metrics", "standby": "QUORATE_STANDBY_MEMBER"} {
+		output := requireSuccess(t, "kubectl", append(flags, "--kustomize=../../deploy/kubernetes-"+directory)...)
+		if !strings.Contains(output, expectedText) {
+			t.Errorf("the manifests of the %s lack %s", directory, expectedText)
+		}
+	}
+}
+
 func requireCommand(t *testing.T, prefix []string, arguments ...string) string {
 	t.Helper()
 	output, err := cluster.BuildCommand(t.Context(), prefix, arguments...).CombinedOutput()

@@ -16,11 +16,24 @@ import (
 	"quorate/test/cluster"
 )
 
+// startArchiverAndStandby returns the URLs of their metrics.
+func startArchiverAndStandby(t *testing.T, c *cluster.Cluster) []string {
+	location, standby := t.TempDir(), cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	archiverAddress, standbyAddress := standby.Host+":12382", standby.Host+":12381"
+	standby.Arguments = append(standby.Arguments, "--standby-of", location, "--listen-health", standbyAddress)
+	standby.Start()
+	arguments := []string{"archive", "run", "--archive", location, "--listen-metrics", archiverAddress}
+	cluster.NewProcess(t, "archiver", append(arguments, c.BuildClientFlags(c.GetEndpoints()...)...)...).Start()
+	standby.WaitForLog("loaded a base")
+	return []string{"http://" + archiverAddress + "/metrics", "http://" + standbyAddress + "/metrics"}
+}
+
 func TestPrometheusAcceptsMetricsAndAlertRules(t *testing.T) {
 	c := startCluster(t)
 	requireSuccess(t, "promtool", "test", "rules", "testdata/alerts_test.yml")
 	var metrics string
-	for _, url := range []string{c.WaitForLeader().GetURL("/metrics"), c.StartProxy().GetURL("/metrics")} {
+	urls := append(startArchiverAndStandby(t, c), c.WaitForLeader().GetURL("/metrics"), c.StartProxy().GetURL("/metrics"))
+	for _, url := range urls {
 		text := requireSuccess(t, "curl", "--silent", "--fail", "--noproxy", "*", url) + "\n"
 		requireSuccess(t, "sh", "-c", `promtool check metrics < "$0"`, writeFile(t, filepath.Join(t.TempDir(), "metrics"), text))
 		metrics += text
@@ -31,7 +44,7 @@ func TestPrometheusAcceptsMetricsAndAlertRules(t *testing.T) {
 	}
 	for _, name := range regexp.MustCompile(`quorate_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
-			t.Errorf("an alert rule uses %s, which neither the leader nor a proxy exports", name)
+			t.Errorf("an alert rule uses %s, which no process exports", name)
 		}
 	}
 }

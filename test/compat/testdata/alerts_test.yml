@@ -78,3 +78,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateSpareLost"}', value: 1}
       - {expr: ALERTS, eval_time: 25m, exp_samples: []}
+  - name: archivers and standbys have alerts of their own, and one working archiver suffices
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-archiver",instance="a1"}', values: 0x30}
+      - {series: 'up{job="quorate-archiver",instance="a2"}', values: 1x30}
+      - {series: 'quorate_archive_lag_seconds{job="quorate-archiver",instance="a2"}', values: 1x10 60x19}
+      - {series: 'quorate_archive_gaps_total{job="quorate-archiver",instance="a2"}', values: 0x20 1x9}
+      - {series: 'up{job="quorate-standby",instance="s1"}', values: 1x30}
+      - {series: 'quorate_standby_lag_seconds{job="quorate-standby",instance="s1"}', values: 1x10 60x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="QuorateArchiveBehind"}', value: 1}
+          - {labels: '{alertname="QuorateArchiveGap"}', value: 1}
+          - {labels: '{alertname="QuorateStandbyBehind"}', value: 1}
