@@ -23,6 +23,7 @@ func (p *Proxy) sumLanes() (totals laneTotals) {
 		totals.StartedCount += statistics.StartedCount
 		totals.LateCount += statistics.LateCount
 		totals.HedgedCount += statistics.HedgedCount
+		totals.SpeculativeCount += statistics.SpeculativeCount
 		l.mutex.Lock()
 		windowSize, waitingCost := l.queue.GetSizes()
 		l.mutex.Unlock()
@@ -49,6 +50,8 @@ func (p *Proxy) buildMetricsHandler() http.Handler {
 	addCounter("requests_total", "Reads, writes and renewals forwarded in batches.", func() uint64 { return p.sumLanes().StartedCount })
 	addCounter("late_requests_total", "Requests that the upstream answered much later than usual.", func() uint64 { return p.sumLanes().LateCount })
 	addCounter("hedged_requests_total", "Requests that were also sent to a second upstream.", func() uint64 { return p.sumLanes().HedgedCount })
+	addCounter("speculative_reads_total", "Reads that the leader answered while the proxy asked other voters for their term.",
+		func() uint64 { return p.sumLanes().SpeculativeCount })
 	addGauge("window_cost", "Cost of the requests that flow control allows in flight.", nil, func() int { return p.sumLanes().windowSize })
 	addGauge("queued_cost", "Cost of the requests that wait for the window.", nil, func() int { return p.sumLanes().waitingCost })
 	addGauge("info", "Always 1.", prometheus.Labels{"version": version.GetRelease()}, func() int { return 1 })

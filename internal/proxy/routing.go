@@ -20,7 +20,7 @@ const moveDelay = 500 * time.Millisecond
 type routing struct {
 	proxy    *Proxy
 	executor rpc.Executor
-	// active carries the reads, the feed and the dedicated streams. Any goroutine may load it. It may be nil.
+	// active carries the feed and the dedicated streams. Any goroutine may load it. It may be nil.
 	active atomic.Pointer[upstreamLinks]
 
 	// Only tasks of executor use the remaining fields.
@@ -31,8 +31,9 @@ type routing struct {
 	// startConnection calls done on executor.
 	startConnection func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error))
 	// stepTime is that of the earliest pending timer.
-	stepTime       time.Duration
-	silenceBackoff silenceBackoff
+	stepTime        time.Duration
+	silenceBackoff  silenceBackoff
+	readsFromLeader bool
 }
 
 func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration, seed uint64) *routing {
@@ -119,10 +120,7 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 		p.connectionCount.Add(1)
 		p.watches.Reconnect(flushQueue)
 	}
-	for index, l := range p.reads {
-		l.channel.SetStandby(flushQueue, convertLink(standby.getDataLink(index)), routes.LateThreshold)
-		l.channel.Connect(flushQueue, convertLink(active.getDataLink(index)))
-	}
+	r.connectReadLanes(flushQueue)
 	var renewalStandby *link
 	if standby != nil && routes.Standby.Status.Tier != batchrpc.ReplicaTier {
 		renewalStandby = standby.control
@@ -144,6 +142,27 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 				l.moveCalls()
 			}
 		}
+	}
+}
+
+func (r *routing) connectReadLanes(flushQueue *rpc.FlushQueue) {
+	routes := &r.router.Routes
+	reads, standby := r.linksByUpstream[routes.Reads], r.linksByUpstream[routes.ReadStandby]
+	if readsFromLeader := len(routes.Voters) > 0; readsFromLeader != r.readsFromLeader {
+		r.readsFromLeader = readsFromLeader
+		r.proxy.options.Logger.Info("changed the route of reads", "usesLeader", readsFromLeader)
+	}
+	for index, l := range r.proxy.reads {
+		l.channel.SetStandby(flushQueue, convertLink(standby.getDataLink(index)), routes.LateThreshold)
+		l.channel.Connect(flushQueue, convertLink(reads.getDataLink(index)))
+		if reads == nil {
+			continue
+		}
+		var voters []batchrpc.TermSource
+		for _, voter := range routes.Voters {
+			voters = append(voters, r.linksByUpstream[voter].getDataLink(index).conn)
+		}
+		l.channel.SetVoters(reads.getDataLink(index).conn, voters)
 	}
 }
 

@@ -56,6 +56,8 @@ type peerLink struct {
 	connectRunTime time.Duration
 	// roundTripTime rises like a moving average and falls at once, so it follows a standing queue and not a burst.
 	roundTripTime, lossDelay time.Duration
+	// baseRoundTripTime falls at once too, but needs seconds to rise, so it follows the path and not the load. It is zero without a sample.
+	baseRoundTripTime time.Duration
 	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
 	excessDuration time.Duration
 	isSlow         bool
@@ -161,11 +163,21 @@ func (n *Node) handleProbe(m *Message) {
 	}
 	link.contactTime = n.probes.runTime
 	sample := n.now.Boot - m.Probe.EchoTime - m.Probe.HoldDuration
+	link.updateBaseRoundTripTime(sample)
 	if f := &n.follower; m.From == f.leaderID && m.Term == n.term && f.appendSendTime != 0 && !f.hasLeaderResigned {
 		// Probes overtake a queue of appends. The allowance covers the heartbeat interval, and the queue that large writes keep.
 		sample = max(sample, m.SendTime-f.appendSendTime-n.getTimeScale()/4)
 	}
 	link.roundTripTime = min(n.updateAverage(link.roundTripTime, sample), max(sample, 0))
+}
+
+func (l *peerLink) updateBaseRoundTripTime(sample time.Duration) {
+	const minSample, growthDivisor = 10 * time.Microsecond, 64
+	sample = max(sample, minSample)
+	if l.baseRoundTripTime != 0 {
+		sample = min(sample, l.baseRoundTripTime+l.baseRoundTripTime/growthDivisor)
+	}
+	l.baseRoundTripTime = sample
 }
 
 // alignProbes advances this node's probes, in small steps, until they leave when the leader's arrives.

@@ -33,6 +33,8 @@ type DelayStatus struct {
 	// These are the causes that this member measures itself: the lowest of any peer, the highest of any peer, and its own.
 	RoundTripTime           time.Duration
 	LossRatio, StalledShare float64
+	// BaseRoundTripTime is that of the nearest peer without queues, or zero if it is unknown.
+	BaseRoundTripTime time.Duration
 }
 
 // GetDelayStatus returns a summary of the probes.
@@ -45,6 +47,9 @@ func (n *Node) GetDelayStatus() DelayStatus {
 	for index, link := range n.probes.links {
 		if index == 0 || link.roundTripTime < status.RoundTripTime {
 			status.RoundTripTime = link.roundTripTime
+		}
+		if base := link.baseRoundTripTime; base != 0 && (status.BaseRoundTripTime == 0 || base < status.BaseRoundTripTime) {
+			status.BaseRoundTripTime = base
 		}
 		status.LossRatio = max(status.LossRatio, float64(link.lossDelay)/float64(lossPenalty))
 	}

@@ -245,6 +245,9 @@ func (a *applyStage) publishApplied() {
 	a.periodicSave.replayTime.Store(int64(a.machine.GetReplayTime()))
 	a.appliedIndex.Store(a.position.Index)
 	a.reads = a.completeAppliedReads(a.reads)
+	a.reads = a.speculation.completeReadsWhile(a.reads, nil, func(read *pendingRead) bool {
+		return read.position <= a.position.Index
+	})
 	a.notifySubscribers()
 	if a.machine.GetStore().GetSizes().HistoryBytes > a.config.HistoryBytes+a.config.MaxHistoryExcessBytes {
 		a.proposeCompaction()

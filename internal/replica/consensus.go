@@ -92,6 +92,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.flushDelay.Store(int64(c.releaseLongGroups(now.Boot, c.node.GetFlushDelay())))
 	c.idleDelay.Store(int64(c.node.GetIdleDelay()))
 
+	c.publishSpeculation()
 	c.publishMembership()
 	c.sendMessages()
 	c.dispatchTasks()

@@ -30,6 +30,7 @@ type pipeline struct {
 	inbox          inbox
 	admission      admissionQueue
 	confirmedReads confirmedReads
+	speculation    speculationState
 	writes         taskQueue[storageTask]
 	applyTasks     taskQueue[applyTask]
 	// committedGroups receives this replica's groups before applyTasks receives their entries.

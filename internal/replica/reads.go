@@ -152,6 +152,7 @@ func (c *consensusStage) failReads(err error) {
 	c.inbox.mutex.Lock()
 	c.inbox.isClosed = true
 	c.inbox.mutex.Unlock()
+	c.speculation.refuseReads(err)
 	for _, waiter := range c.inbox.swapInputs(inputs{}).reads {
 		waiter.CompleteRead(err)
 	}
@@ -163,6 +164,7 @@ func (c *consensusStage) failReadsWhile(err error, hasFailed func(*pendingRead) 
 	failed := takeReadsWhile(&c.confirmedReads.pending, nil, hasFailed)
 	c.confirmedReads.mutex.Unlock()
 	completeReads(failed, err)
+	c.speculation.completeReadsWhile(nil, err, hasFailed)
 	completeReads(takeReadsWhile(&c.reads.pending, nil, hasFailed), err)
 }
 

@@ -56,6 +56,9 @@ func (r *Replica) SummarizeLog() raft.LogSummary {
 // GetZone returns Config.Zone.
 func (r *Replica) GetZone() string { return r.config.Zone }
 
+// UsesLeaderLease returns Config.UseLeaderLease.
+func (r *Replica) UsesLeaderLease() bool { return r.config.UseLeaderLease }
+
 // GetTerm returns the current Raft term.
 func (r *Replica) GetTerm() uint64 { return r.term.Load() }
 

@@ -47,13 +47,20 @@ func (r *Router) isActiveOutlier() bool {
 	}
 	readCount := r.traffic.ReadCount - r.evaluated.ReadCount + r.probeCount
 	lateCount := r.traffic.LateReadCount - r.evaluated.LateReadCount + r.lateProbeCount
-	if r.now-r.evaluationTime < evaluationInterval || (readCount == 0 && !r.traffic.AreReadsStalled) {
+	areReadsStalled := r.traffic.AreReadsStalled
+	if r.Reads != r.Active && len(r.Voters) > 0 {
+		// The leader's reads say nothing about the active upstream.
+		readCount = r.probeCount
+		lateCount = r.lateProbeCount
+		areReadsStalled = false
+	}
+	if r.now-r.evaluationTime < evaluationInterval || (readCount == 0 && !areReadsStalled) {
 		return false
 	}
 	// While the standby is slowing down too, as in an election or an overload, it is no reference.
 	isComparable := r.Standby != nil && r.now >= r.ownDelayEndTime && max(r.Standby.getProbeAge(r.now), r.Standby.lastLatency*3/2) < r.LateThreshold
 	switch {
-	case isComparable && (4*lateCount > readCount || r.traffic.AreReadsStalled):
+	case isComparable && (4*lateCount > readCount || areReadsStalled):
 		r.lateScore += 4
 	case isComparable && 100*lateCount > readCount:
 		r.lateScore += 2

@@ -126,7 +126,7 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 		interval = requestedProbeInterval
 	case u != r.Writes && r.traffic.WriteLatency > slowWriteLatency && u.Status != nil && u.Status.Tier == batchrpc.ReplicaTier:
 		interval = leaderProbeInterval
-	case r.lateScore > 0 || (!r.hasRole(u) && r.now < u.roleTime+lingerTime) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
+	case r.lateScore > 0 || (!r.hasRole(u) && r.now < u.roleTime+lingerTime) || (u == r.Active && (r.candidate != nil || u != r.Reads || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
 		interval = idleProbeInterval
 	}
 	dueTime := u.answerTime + interval

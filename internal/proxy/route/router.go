@@ -1,7 +1,8 @@
 // Package route selects the upstreams of a proxy. It does no I/O: time, randomness and the results of probes are inputs.
 //
 // Reads and the watch feed use the active upstream. A standby is kept connected as the reference for its latency, as the target
-// of hedged reads, and as its successor. Writes use the leader. Every verdict compares two upstreams, so an election, an
+// of hedged reads, and as its successor. Writes use the leader, as do the reads of a busy
+// proxy while that saves a round trip. Every verdict compares two upstreams, so an election, an
 // overload of all upstreams, or a pause of the proxy itself moves nothing. See journal/routing.md.
 package route
 
@@ -61,6 +62,10 @@ type Traffic struct {
 // Routes is the output of a Router. Each upstream may be nil.
 type Routes struct {
 	Active, Standby, Writes *Upstream
+	// Reads and ReadStandby take the batched reads. Reads is Active, or the leader if Voters is not empty.
+	Reads, ReadStandby *Upstream
+	// Voters confirm the leader's speculative reads.
+	Voters []*Upstream
 	// Reason says why Active replaced its predecessor.
 	Reason string
 	// LateThreshold is the latency from which the standby would probably have answered first.
@@ -97,6 +102,7 @@ type Router struct {
 	settlingEndTime time.Duration
 	outlierDetector
 	rebalancer
+	leaderReads
 }
 
 // New returns a Router without endpoints.
@@ -119,7 +125,7 @@ func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duratio
 		r.settlingEndTime = max(r.settlingEndTime, r.ownDelayEndTime)
 	}
 	if traffic.AreReadsStalled && !r.traffic.AreReadsStalled {
-		r.Active.requestProbe()
+		r.Reads.requestProbe()
 	}
 	if traffic.AreWritesStalled && !r.traffic.AreWritesStalled {
 		r.Writes.requestProbe()
@@ -132,6 +138,7 @@ func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duratio
 		r.settlingEndTime = max(r.settlingEndTime, now+r.options.RebalanceInterval)
 	}
 	r.selectRoutes()
+	r.selectReads()
 	r.disconnectUnused()
 	r.dueTime = max(now, min(r.startRebalancing(), r.connectUpstreams(), r.startProbes()))
 	return r.dueTime
@@ -225,7 +232,7 @@ func (r *Router) isInOtherZone(e *endpointState) bool {
 }
 
 func (r *Router) hasRole(u *Upstream) bool {
-	return u == r.Active || u == r.Standby || u == r.Writes || u == r.candidate
+	return u == r.Active || u == r.Standby || u == r.Writes || u == r.candidate || slices.Contains(r.Voters, u)
 }
 
 func (r *Router) countResponsive() (count int) {
@@ -268,7 +275,7 @@ func (r *Router) HandleSilence(now time.Duration, u *Upstream) {
 
 func (r *Router) removeUpstream(u *Upstream, hasFailed bool) {
 	r.upstreams = slices.DeleteFunc(r.upstreams, func(other *Upstream) bool { return other == u })
-	for _, role := range []**Upstream{&r.Active, &r.Standby, &r.Writes, &r.candidate} {
+	for _, role := range []**Upstream{&r.Active, &r.Standby, &r.Writes, &r.Reads, &r.ReadStandby, &r.candidate} {
 		if *role == u {
 			*role = nil
 		}

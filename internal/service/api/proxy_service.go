@@ -4,12 +4,16 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/raft"
 	"quorate/internal/service/access"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
+
+// readCapacityPerCore is the load, in batched reads per second, that takes about a third of a core.
+const readCapacityPerCore = 150_000
 
 // proxyService answers a proxy's probes and issues its tokens.
 type proxyService struct {
@@ -23,6 +27,7 @@ func registerProxyService(router *rpc.Router, backend *Backend) {
 		batchrpc.NewStreamHandler(&s.load, backend.Node.Options.Logger, backend.Executor.NewBatchHandler))
 	router.HandleUnary(batchrpc.FetchMethod, backend.Executor.HandleFetch)
 	router.HandleUnary(batchrpc.IssueTokenMethod, backend.Executor.BuildBarrierHandler(s.issueToken))
+	router.HandleUnary(batchrpc.TermQueryMethod, backend.Executor.BuildTermQueryHandler())
 	router.HandleUnary(wire.ProbeMethod, s.handleProbe)
 }
 
@@ -52,6 +57,12 @@ func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 		response.AuthEpoch = int64(state.EnableVersion)
 	}
 	membership, leaderID := b.Node.Replica.GetMembersAndLeader()
+	response.IsVoter = membership.IsVoter(raft.MemberID(b.Node.MemberID))
+	if leaderID == raft.MemberID(b.Node.MemberID) && !b.Node.Replica.UsesLeaderLease() {
+		response.ReadCapacity = int64(b.Node.Options.CoreCount) * readCapacityPerCore
+		response.RequiredVoterCount = membership.GetQuorumSize() - 1
+		response.PeerRoundTrip = b.Node.Replica.GetStatus().BaseRoundTripTime
+	}
 	for _, member := range membership {
 		if address := netaddr.StripScheme(member.ClientAddress); address != "" {
 			response.MemberAddresses = append(response.MemberAddresses, address)

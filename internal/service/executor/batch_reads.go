@@ -69,10 +69,10 @@ func (b *readBatch) requestBarrier(flushQueue *rpc.FlushQueue, s *batchStream) {
 	byteCount := int64(len(b.bodies) + len(b.reads)*readOverheadBytes/4)
 	reservation, isReserved := b.executor.pendingReads.reserveBytes(flushQueue, s.stream.Transport, byteCount)
 	b.reservations = append(b.reservations, reservation)
-	if isReserved && len(b.reads) > 0 {
-		b.executor.DeferRead(flushQueue, b)
-	} else {
+	if !isReserved || len(b.reads) == 0 {
 		b.RunAfterBarrier(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if !b.trySpeculation(flushQueue) {
+		b.executor.DeferRead(flushQueue, b)
 	}
 }
 
@@ -117,7 +117,7 @@ func (b *readBatch) respondToBatchedRead(
 		b.allowance.remainingResponseBytes -= len(response.Body)
 		b.executor.SampleResponse(r.Caller, r.Kind, r.Body, response.Body)
 		b.executor.observeBatched(flushQueue, r.Kind, b.responseTime-b.arrivalTime, nil)
-		r.stream.stream.Respond(flushQueue, r.id, response)
+		r.stream.sendResponse(flushQueue, &r.request, response)
 	case fsm.ErrOverBudget: //nolint:errorlint // errors.Is compares status messages by reflection.
 		r.stream.respondWithForm(flushQueue, &r.request, batchrpc.FormSeparate)
 	default:

@@ -135,7 +135,7 @@ func (s *batchStream) respondToCommand(flushQueue *rpc.FlushQueue, c *pendingCom
 	switch err := result.Err; err {
 	case nil:
 		s.executor.observeBatched(flushQueue, c.Kind, max(flushQueue.GetPollTime()-c.arrivalTime, 0), nil)
-		s.stream.Respond(flushQueue, c.id, s.buildResponse(c, result))
+		s.sendResponse(flushQueue, &c.request, s.buildResponse(c, result))
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
 		s.respondWithForm(flushQueue, &c.request, batchrpc.FormRetry)
 	case fsm.ErrUnknownSession:
@@ -144,7 +144,7 @@ func (s *batchStream) respondToCommand(flushQueue *rpc.FlushQueue, c *pendingCom
 		s.failRequest(flushQueue, &c.request, node.ConvertError(err))
 	default:
 		s.observeFailure(flushQueue, &c.request, err)
-		s.stream.Respond(flushQueue, c.id, batchrpc.NewErrorResponse(restoreStatusDetails(err)))
+		s.sendResponse(flushQueue, &c.request, batchrpc.NewErrorResponse(restoreStatusDetails(err)))
 	}
 }
 
@@ -163,9 +163,14 @@ func (s *batchStream) buildResponse(c *pendingCommand, result *fsm.Result) batch
 	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: body}
 }
 
+// sendResponse is the only way to answer r, so that no speculative response lacks its condition.
+func (s *batchStream) sendResponse(flushQueue *rpc.FlushQueue, r *request, response batchrpc.Response) {
+	s.stream.RespondWithQuorum(flushQueue, r.id, response, r.quorum)
+}
+
 // respondWithForm sends a response that has no body.
 func (s *batchStream) respondWithForm(flushQueue *rpc.FlushQueue, r *request, form batchrpc.Form) {
-	s.stream.Respond(flushQueue, r.id, batchrpc.Response{Form: form})
+	s.sendResponse(flushQueue, r, batchrpc.Response{Form: form})
 }
 
 func (s *batchStream) observeFailure(flushQueue *rpc.FlushQueue, r *request, err error) {
@@ -184,6 +189,6 @@ func (s *batchStream) failRequest(flushQueue *rpc.FlushQueue, r *request, err er
 	if errors.Is(err, node.ErrUnverified) || batchrpc.IsReplicaFailure(err) {
 		s.respondWithForm(flushQueue, r, batchrpc.FormRetry)
 	} else {
-		s.stream.Respond(flushQueue, r.id, batchrpc.NewErrorResponse(err))
+		s.sendResponse(flushQueue, r, batchrpc.NewErrorResponse(err))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
+	"quorate/internal/raft"
 	"quorate/internal/service/access"
 	"quorate/internal/service/audit"
 	"quorate/internal/service/largeread"
@@ -73,6 +74,8 @@ type request struct {
 	stream *batchStream
 	// id identifies the request within stream.
 	id uint64
+	// quorum is set for a speculative read. All its responses, errors included, are valid only if the proxy confirms it.
+	quorum *raft.ReadQuorum
 }
 
 // getCaller describes the client, which may be behind a proxy.

@@ -60,6 +60,8 @@ type Channel struct {
 // Statistics describes the requests since a Channel's creation.
 type Statistics struct {
 	StartedCount, LateCount, HedgedCount uint64
+	// SpeculativeCount counts the speculative responses that were confirmed.
+	SpeculativeCount uint64
 	// IsStalled means that a request is late, and that no response has arrived for as long.
 	IsStalled bool
 	// OldestAge is that of the oldest unanswered request on the current stream, at the latest check for late ones.

@@ -32,6 +32,7 @@ type channelStream struct {
 	renewalEndID uint64
 	// independentEndID follows the ID of the latest request that waits for no write.
 	independentEndID uint64
+	speculation      speculationState
 
 	// These fields belong to the goroutine that receives messages.
 	decoder  responseState
@@ -60,6 +61,9 @@ func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream
 	return s
 }
 
+// getEndID returns the ID of the next request.
+func (s *channelStream) getEndID() uint64 { return s.firstID + uint64(len(s.pending.getItems())) }
+
 func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request Request, pending pendingRequest) {
 	if pending.sendTime = flushQueue.GetPollTime(); request.Deadline == 0 || !request.Kind.IsRead() {
 		request.Deadline = 0
@@ -73,7 +77,7 @@ func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request 
 		pending.isUnsupported = true
 	}
 	if !request.IsDependentRead() {
-		s.independentEndID = s.firstID + uint64(len(s.pending.getItems())) + 1
+		s.independentEndID = s.getEndID() + 1
 	} else if s.upstream.GetVersion() < VersionCoordination {
 		request.Number = wire.WriteNumber{}
 		pending.lacksDependency = true
@@ -113,11 +117,12 @@ func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 		return
 	}
 	// The latency of a dependent read says little about its upstream, so the pacer times another if the message has one.
-	timedEndID := s.firstID + uint64(len(s.pending.getItems()))
+	timedEndID := s.getEndID()
 	if timedEndID-s.independentEndID < uint64(s.encoder.requestCount) {
 		timedEndID = s.independentEndID
 	}
 	s.pacer.recordMessage(flushQueue.ReadClock(), timedEndID-1)
+	s.prepareSpeculationLocked(flushQueue)
 	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
 	s.publishIntervalLocked()
 }
@@ -169,20 +174,28 @@ func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte
 	c := s.channel
 	decodeErr := s.decodeResponses(message)
 	c.mutex.Lock()
+	accepted := s.acceptResponsesLocked(flushQueue, s.holdUnconfirmedLocked(flushQueue, s.answered), decodeErr)
+	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
+	c.mutex.Unlock()
+	deliverResponses(flushQueue, c.distributeResponses(flushQueue, accepted))
+	s.decoder.dictionary.releaseBodies()
+	clear(s.answered)
+	s.answered = s.answered[:0]
+}
+
+// acceptResponsesLocked returns the elements of answered that complete an exchange. They must need no confirmation.
+func (s *channelStream) acceptResponsesLocked(
+	flushQueue *rpc.FlushQueue, answered []answeredExchange, decodeErr error,
+) []answeredExchange {
 	switch {
-	case cmp.Or(s.matchResponsesLocked(flushQueue), decodeErr) != nil:
+	case cmp.Or(s.matchResponsesLocked(flushQueue, answered), decodeErr) != nil:
 		s.transport.Cancel(flushQueue)
 	case s.isFlushScheduled && !s.isHeld(flushQueue):
 		s.sendMessageLocked(flushQueue)
 	default:
 		s.publishIntervalLocked()
 	}
-	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
-	c.mutex.Unlock()
-	deliverResponses(flushQueue, c.distributeResponses(flushQueue, s.answered))
-	s.decoder.dictionary.releaseBodies()
-	clear(s.answered)
-	s.answered = s.answered[:0]
+	return slices.DeleteFunc(answered, func(answer answeredExchange) bool { return answer.exchange == nil })
 }
 
 func (s *channelStream) decodeResponses(message []byte) error {
@@ -191,24 +204,26 @@ func (s *channelStream) decodeResponses(message []byte) error {
 		if err != nil {
 			return err
 		}
-		s.answered = append(s.answered, answeredExchange{requestID: s.decoder.requestID, response: response})
+		s.answered = append(s.answered, answeredExchange{
+			requestID: s.decoder.requestID, response: response, quorum: s.decoder.quorum,
+		})
 	}
 	return nil
 }
 
-// matchResponsesLocked sets the exchanges of s.answered, and removes the elements that have none.
-func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue) error {
-	defer func() {
-		s.answered = slices.DeleteFunc(s.answered, func(answer answeredExchange) bool { return answer.exchange == nil })
-	}()
-	for index := range s.answered {
-		answer := &s.answered[index]
+// matchResponsesLocked sets the exchanges of answered.
+func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue, answered []answeredExchange) error {
+	for index := range answered {
+		answer := &answered[index]
 		request, response := s.findRequestLocked(answer.requestID), &answer.response
 		if request == nil || request.isAnswered {
 			return errMalformed
 		}
 		request.isAnswered = true
 		s.unansweredCount--
+		if answer.quorum != nil {
+			s.channel.statistics.SpeculativeCount++
+		}
 		if request.isUnsupported {
 			explainUnsupportedCommand(response)
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"quorate/internal/platform/cacheline"
+	"quorate/internal/raft"
 	"quorate/internal/transport/rpc"
 )
 
@@ -12,6 +13,8 @@ type answeredExchange struct {
 	requestID uint64
 	exchange  Exchange
 	response  Response
+	// quorum is the condition of a speculative response, and is otherwise nil.
+	quorum *raft.ReadQuorum
 	// pollerIndex is that of the FlushQueue that sent the request.
 	pollerIndex int32
 }
@@ -40,10 +43,7 @@ func (c *Channel) distributeResponses(flushQueue *rpc.FlushQueue, answered []ans
 		if groups[answer.pollerIndex] == nil {
 			groups[answer.pollerIndex] = responseGroupPool.Get().(*responseGroup)
 		}
-		g := groups[answer.pollerIndex]
-		g.bodies = append(g.bodies, answer.response.Body...)
-		answer.response.Body = g.bodies[len(g.bodies)-len(answer.response.Body):]
-		g.answered = append(g.answered, answer)
+		groups[answer.pollerIndex].addResponse(answer)
 	}
 	for index, g := range groups {
 		if g != nil {
@@ -51,6 +51,13 @@ func (c *Channel) distributeResponses(flushQueue *rpc.FlushQueue, answered []ans
 		}
 	}
 	return own
+}
+
+// addResponse copies the body of answer.
+func (g *responseGroup) addResponse(answer answeredExchange) {
+	g.bodies = append(g.bodies, answer.response.Body...)
+	answer.response.Body = g.bodies[len(g.bodies)-len(answer.response.Body):]
+	g.answered = append(g.answered, answer)
 }
 
 func (g *responseGroup) RunFlush(flushQueue *rpc.FlushQueue) {

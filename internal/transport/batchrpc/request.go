@@ -95,11 +95,14 @@ func (k Kind) IsWrite() bool { return k >= KindPut }
 //	Kind (varint) | handle (varint) | milliseconds until Deadline (varint), only with deadlineFlag |
 //		Number, only for a write or with dependencyFlag | length (varint) | Body
 //	kindCaller | handle | length, Token | length, Host | ClientID | RequiresLeader | RequiresBarrier (varints)
+//	speculationMarker (varint) | 0, only at the end
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
 type Request struct {
-	Kind   Kind
-	Caller *Caller
+	Kind Kind
+	// AllowsSpeculation is set for all requests of a message whose sender confirms a raft.ReadQuorum. The encoder ignores it.
+	AllowsSpeculation bool
+	Caller            *Caller
 	// Number is that of a write. A read that has one may be executed only after that number has been applied.
 	Number wire.WriteNumber
 	Body   []byte
@@ -112,6 +115,9 @@ const (
 	deadlineFlag   = 0x40
 	dependencyFlag = 0x80
 )
+
+// speculationMarker is in the position of a Kind. Only an upstream that states a Status.ReadCapacity gets it.
+const speculationMarker = 0x100
 
 // IsDependentRead reports whether r is a read that must follow the write Number.
 func (r *Request) IsDependentRead() bool { return r.Kind.IsRead() && r.Number.SessionID != 0 }
@@ -163,6 +169,11 @@ func (e *requestEncoder) appendRequest(request *Request) {
 	e.requestCount++
 }
 
+// allowSpeculation ends the message.
+func (e *requestEncoder) allowSpeculation() {
+	e.message = append(binary.AppendUvarint(e.message, speculationMarker), 0)
+}
+
 func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 	if e.tableBytes += caller.getTableBytes(); e.handles == nil || e.tableBytes > maxCallerTableBytes {
 		e.handles, e.tableBytes = map[Caller]uint64{}, caller.getTableBytes()
@@ -194,6 +205,12 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 				return nil, err
 			}
 			continue
+		}
+		if kind == speculationMarker && len(scanner.Remaining) == 0 {
+			for index := range requests {
+				requests[index].AllowsSpeculation = true
+			}
+			break
 		}
 		var deadline time.Duration
 		if kind&deadlineFlag != 0 {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/raft"
 	"quorate/internal/wire"
 )
 
@@ -30,12 +31,14 @@ const (
 	// FormSeparate means that the response is too large for the stream. A read must be sent again as
 	// a call of its own. For a write, the body is the request of FetchMethod.
 	FormSeparate
+	formQuorum
 )
 
 // Response answers one Request. A message is a sequence of
 //
 //	Form (varint) | request ID (zigzag difference) | Header.Revision (zigzag difference) | length (varint) | Body
 //	formHeader | ClusterID | MemberID | Term (varints), which apply to the following responses
+//	formQuorum | length (varint) | termquerypb.ReadQuorum, which is the condition of the following responses unless it is empty
 //
 // Differences are to the stream's previous response. Only FormMessage and FormKeyValue have a header,
 // and a shorter encoding; see flagCompact.
@@ -109,6 +112,8 @@ func (r *Response) GetSuffix() []byte {
 type responseState struct {
 	requestID uint64
 	header    wire.Header
+	// quorum is the condition of a speculative response, and is otherwise nil.
+	quorum *raft.ReadQuorum
 	// The sender uses only the endPosition of dictionary.
 	dictionary dictionary
 	// index is the sender's, and may be nil.
@@ -135,8 +140,11 @@ func (s *responseState) appendResponse(message []byte, requestID uint64, respons
 	return protowire.AppendBytes(message, response.Body)
 }
 
-// readResponse reads the next response, whose request is then s.requestID.
+// readResponse reads the next response, whose request is then s.requestID, and whose condition s.quorum.
 func (s *responseState) readResponse(scanner *wire.Scanner) (Response, error) {
+	if err := s.readQuorum(scanner); err != nil {
+		return Response{}, err
+	}
 	if len(scanner.Remaining) > 0 && scanner.Remaining[0] == byte(formHeader) {
 		scanner.ReadVarint()
 		s.header.ClusterID, s.header.MemberID, s.header.Term = scanner.ReadVarint(), scanner.ReadVarint(), scanner.ReadVarint()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/raft"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -72,9 +73,17 @@ func NewStreamHandler(meter *LoadMeter, logger *slog.Logger, newHandler func(*Se
 
 // Respond queues response, which it copies. Any goroutine may call it.
 func (s *ServerStream) Respond(flushQueue *rpc.FlushQueue, requestID uint64, response Response) {
+	s.RespondWithQuorum(flushQueue, requestID, response, nil)
+}
+
+// RespondWithQuorum is Respond for a response that is valid only if quorum confirms it, unless that is nil.
+// A quorum needs Request.AllowsSpeculation.
+func (s *ServerStream) RespondWithQuorum(
+	flushQueue *rpc.FlushQueue, requestID uint64, response Response, quorum *raft.ReadQuorum,
+) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.respondLocked(flushQueue, requestID, &response)
+	s.respondLocked(flushQueue, requestID, &response, quorum)
 }
 
 // RespondToRead is Respond, but replaces a large response with FormSeparate while the client is far behind.
@@ -86,10 +95,12 @@ func (s *ServerStream) RespondToRead(flushQueue *rpc.FlushQueue, requestID uint6
 	if s.backlogBytes > maxBacklogBytes && len(response.Body) > maxSmallBodyBytes {
 		response = Response{Form: FormSeparate}
 	}
-	s.respondLocked(flushQueue, requestID, &response)
+	s.respondLocked(flushQueue, requestID, &response, nil)
 }
 
-func (s *ServerStream) respondLocked(flushQueue *rpc.FlushQueue, requestID uint64, response *Response) {
+func (s *ServerStream) respondLocked(
+	flushQueue *rpc.FlushQueue, requestID uint64, response *Response, quorum *raft.ReadQuorum,
+) {
 	if s.unansweredCount--; requestID == s.timedReadID && s.timedReadTime != 0 {
 		s.meter.recordReadLatency(max(flushQueue.GetPollTime()-s.timedReadTime, 0))
 		s.timedReadTime = 0
@@ -99,6 +110,7 @@ func (s *ServerStream) respondLocked(flushQueue *rpc.FlushQueue, requestID uint6
 	}
 	s.backlogBytes += len(response.Body)
 	s.rate.byteCount += len(response.Body)
+	s.message = s.encoder.appendQuorum(s.message, quorum)
 	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
 		s.sendMessageLocked(flushQueue)
 	}

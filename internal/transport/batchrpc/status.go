@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/raft"
 	"quorate/internal/wire"
 )
 
@@ -39,6 +42,13 @@ type Status struct {
 	FormerClusterID uint64
 	// AncestorIDs lists the clusters from which that of Header was restored.
 	AncestorIDs []uint64
+	// IsVoter is set by a replica whose answers to TermQueryMethod can confirm reads.
+	IsVoter bool
+	// ReadCapacity is the Load up to which a leader invites speculative reads. It is 0 for any other upstream.
+	ReadCapacity int64
+	// A speculative read needs the answers of RequiredVoterCount other voters, and saves at least PeerRoundTrip.
+	RequiredVoterCount int
+	PeerRoundTrip      time.Duration
 }
 
 const (
@@ -55,6 +65,10 @@ const (
 	statusClockField
 	statusFormerClusterField
 	_ // wire.ProbeAncestorField
+	statusVoterField
+	statusReadCapacityField
+	statusRequiredVotersField
+	statusPeerRoundTripField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -74,6 +88,10 @@ func (s *Status) Encode() []byte {
 	}
 	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
 	message = wire.AppendInt(message, statusFormerClusterField, int64(s.FormerClusterID))
+	message = wire.AppendInt(message, statusVoterField, int64(protowire.EncodeBool(s.IsVoter)))
+	message = wire.AppendInt(message, statusReadCapacityField, s.ReadCapacity)
+	message = wire.AppendInt(message, statusRequiredVotersField, int64(s.RequiredVoterCount))
+	message = wire.AppendInt(message, statusPeerRoundTripField, int64(s.PeerRoundTrip))
 	for _, id := range s.AncestorIDs {
 		message = wire.AppendInt(message, wire.ProbeAncestorField, int64(id))
 	}
@@ -112,6 +130,14 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.FormerClusterID = reader.Varint
 		case wire.ProbeAncestorField<<3 | wire.VarintType:
 			s.AncestorIDs = append(s.AncestorIDs, reader.Varint)
+		case statusVoterField<<3 | wire.VarintType:
+			s.IsVoter = reader.Varint != 0
+		case statusReadCapacityField<<3 | wire.VarintType:
+			s.ReadCapacity = int64(reader.Varint)
+		case statusRequiredVotersField<<3 | wire.VarintType:
+			s.RequiredVoterCount = int(min(reader.Varint, raft.MaxMembers))
+		case statusPeerRoundTripField<<3 | wire.VarintType:
+			s.PeerRoundTrip = time.Duration(min(reader.Varint, uint64(time.Hour)))
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:
@@ -127,6 +153,8 @@ const (
 	StreamLoad = 100
 	// WriteLoad is the cost of a write to the replica that proposes it, relative to a read. It keeps reads off a busy leader.
 	WriteLoad = 6
+	// speculativeMessageLoad is the cost of a message of speculative reads, of which a leader gets those of all proxies.
+	speculativeMessageLoad = 10
 	// loadInterval is the shortest time over which a rate is measured.
 	loadInterval = 250 * time.Millisecond
 )
@@ -158,6 +186,9 @@ func (m *LoadMeter) recordRequests(requests []Request) {
 		if requests[index].Kind.IsWrite() {
 			cost += WriteLoad - 1
 		}
+	}
+	if cost > 0 && requests[0].AllowsSpeculation {
+		cost += speculativeMessageLoad
 	}
 	m.cost.Add(int64(cost))
 }
