@@ -256,6 +256,7 @@ func (s *searchState) checkReads(scratch *searchState) {
 				scratch.getMachine(id).RequestReadIndex()
 			}
 			scratch.runUntilIdle(connected)
+			s.checkSpeculativeReads(scratch)
 			for _, id := range connected.listIDs() {
 				// A replaced process has a confirmed read from before its replacement.
 				earlierSequence, _ := s.getMachine(id).GetConfirmedRead()

@@ -135,6 +135,7 @@ func (r *searcher) exploreStep(parent *searchState, step searchStep, remainingDe
 		isNew, isDeeper := r.visited.recordVisit(s.computeFingerprint(), remainingDepth)
 		if isNew {
 			r.stateCount.Add(1)
+			s.checkSpeculativeReads(s)
 			s.checkReads(&r.scratch)
 			s.checkDeposedLeaders(&r.scratch)
 			s.checkReplacementCompletes(&r.scratch)

@@ -34,6 +34,11 @@ type cluster struct {
 	capacity int
 	// expiredLeaseCount is that of state at the last check.
 	expiredLeaseCount uint64
+	// allowsSpeculation makes the leader invite speculative reads, and speculativeCount counts those.
+	allowsSpeculation bool
+	speculativeCount  int
+	// startCount numbers the replicas' processes.
+	startCount uint64
 }
 
 type entry struct {
@@ -92,6 +97,7 @@ func (c *cluster) runStep() {
 		if successor := pickRandom(w, c.replicas...); successor.isConnected() && w.now-c.leaderContactTime > electionTimeout {
 			c.leader, c.term = successor, c.term+1
 			w.traceEvent("%s leads", successor.address)
+			c.updateViews()
 		}
 		return
 	}
@@ -126,6 +132,7 @@ func (c *cluster) commitEntry(committed *entry) {
 		}
 	}
 	committed.stateHash = c.state.GetHash()
+	c.updateViews()
 	for _, r := range c.replicas {
 		if commitCount := len(c.log); r.isConnected() {
 			r.process.pollers[0].flushQueue.RunAfter(r.applyLag+r.delay, func(flushQueue *rpc.FlushQueue) { r.applyEntries(flushQueue, commitCount) })

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/kv/outcome"
+	"quorate/internal/raft"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -38,6 +39,8 @@ type replica struct {
 	// The protocol allows responses in any order, and the refusal of any copy. These fields make use of that.
 	applyLag, maxResponseDelay time.Duration
 	refusalPercent             int
+	// Until isolationEndTime the replica reaches its proxies, but not its peers.
+	isolationEndTime time.Duration
 
 	// A restart resets the remaining fields.
 	state                        *fsm.Machine
@@ -45,6 +48,7 @@ type replica struct {
 	appliedCount                 int
 	proposals, priorityProposals []*proposal
 	responsesByTicket            map[string][]byte
+	view                         consensusView
 }
 
 // startReplica replaces the process by one that has received a snapshot.
@@ -52,7 +56,9 @@ func (r *replica) startReplica() {
 	r.killProcess()
 	r.state, r.appliedCount = r.cluster.loadImage(r.cluster.saveImage()), len(r.cluster.log)
 	r.query, r.proposals, r.priorityProposals, r.responsesByTicket = r.state.NewQuery(), nil, nil, map[string][]byte{}
+	r.resetView()
 	router, load := r.startProcess(1).router, new(batchrpc.LoadMeter)
+	router.HandleUnary(batchrpc.TermQueryMethod, r.handleTermQuery)
 	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(load, nil, func(stream *batchrpc.ServerStream) batchrpc.Handler {
 		return &batchHandler{r, stream}
 	}))
@@ -77,7 +83,7 @@ func (r *replica) startReplica() {
 }
 
 func (r *replica) isConnected() bool {
-	return r.process != nil && r.world.now >= max(r.process.pauseEndTime, r.partitionEndTime, r.cluster.outageEndTime)
+	return r.process != nil && r.world.now >= max(r.process.pauseEndTime, r.partitionEndTime, r.isolationEndTime, r.cluster.outageEndTime)
 }
 
 func (r *replica) getHeader() wire.Header {
@@ -91,6 +97,7 @@ func (r *replica) encodeStatus(load *batchrpc.LoadMeter) []byte {
 	for _, member := range r.cluster.replicas {
 		status.MemberAddresses = append(status.MemberAddresses, member.address)
 	}
+	r.describeSpeculation(&status)
 	return status.Encode()
 }
 
@@ -139,12 +146,18 @@ func (h *batchHandler) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64
 }
 
 func (h *batchHandler) sendResponse(flushQueue *rpc.FlushQueue, id uint64, response batchrpc.Response) {
+	h.sendWithQuorum(flushQueue, id, response, nil)
+}
+
+func (h *batchHandler) sendWithQuorum(flushQueue *rpc.FlushQueue, id uint64, response batchrpc.Response, quorum *raft.ReadQuorum) {
 	if h.maxResponseDelay == 0 || h.world.drawChance(70) {
-		h.stream.Respond(flushQueue, id, response)
+		h.stream.RespondWithQuorum(flushQueue, id, response, quorum)
 		return
 	}
 	response.Body = bytes.Clone(response.Body)
-	flushQueue.RunAfter(h.world.drawDuration(h.maxResponseDelay), func(flushQueue *rpc.FlushQueue) { h.stream.Respond(flushQueue, id, response) })
+	flushQueue.RunAfter(h.world.drawDuration(h.maxResponseDelay), func(flushQueue *rpc.FlushQueue) {
+		h.stream.RespondWithQuorum(flushQueue, id, response, quorum)
+	})
 }
 
 func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request batchrpc.Request) {
@@ -152,6 +165,7 @@ func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request 
 	if request.Kind == batchrpc.KindRange {
 		testutil.RequireNoError(h.world.t, decoded.Decode(request.Body))
 	}
+	var quorum *raft.ReadQuorum
 	answerRead := func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
 		var message []byte
 		if decoded.Key != nil {
@@ -161,21 +175,27 @@ func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request 
 		if len(message) > maxBatchedResponseBytes {
 			h.sendResponse(flushQueue, id, batchrpc.Response{Form: batchrpc.FormSeparate})
 		} else {
-			h.sendResponse(flushQueue, id, batchrpc.NewRangeResponse(h.getHeader(), message, len(decoded.End) == 0))
+			h.sendWithQuorum(flushQueue, id, batchrpc.NewRangeResponse(h.getHeader(), message, len(decoded.End) == 0), quorum)
 		}
 	}
-	if request.IsDependentRead() && h.isPreviousRelease {
-		h.world.reportViolation("protocol", "%s runs release 0.4, and has received a dependent read", h.address)
+	if (request.IsDependentRead() || request.AllowsSpeculation) && h.isPreviousRelease {
+		h.world.reportViolation("protocol", "%s runs release 0.4, and has received a dependent or speculative read", h.address)
+	}
+	afterBarrier := answerRead
+	if request.IsDependentRead() {
+		afterBarrier = func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
+			h.awaitWrite(flushQueue, id, request.Number, h.world.now+batchrpc.MaxDependencyWait, answerRead)
+		}
 	}
 	switch {
-	case request.IsDependentRead():
-		h.addProposal(false, &proposal{onApply: func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
-			h.awaitWrite(flushQueue, id, request.Number, h.world.now+batchrpc.MaxDependencyWait, answerRead)
-		}})
-	case decoded.IsSerializable && !request.Caller.RequiresBarrier:
+	case decoded.IsSerializable && !request.Caller.RequiresBarrier && !request.IsDependentRead():
 		answerRead(flushQueue, nil)
+	case request.AllowsSpeculation && h.view.quorum != nil:
+		quorum = h.view.quorum
+		h.cluster.speculativeCount++
+		h.awaitCommitCount(flushQueue, h.view.commitCount, afterBarrier)
 	default:
-		h.addProposal(false, &proposal{onApply: answerRead})
+		h.addProposal(false, &proposal{onApply: afterBarrier})
 	}
 }
 

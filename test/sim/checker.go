@@ -201,7 +201,9 @@ func (k *checker) checkCompletedOperations() {
 		}
 		k.cluster.counters["successful operation"]++
 		o.checkSuccess(o)
-		k.checkMajorityContact(o)
+		if !o.isSpeculative() {
+			k.checkMajorityContact(o)
+		}
 		if o.evaluate == nil {
 			k.checkLogTimeProgress(o)
 		}

@@ -29,6 +29,9 @@ type operation struct {
 	// onCompletion, if set, runs after a success or an error of the replica.
 	onCompletion func()
 
+	// speculation is set for a read that a proxy confirms.
+	speculation *speculation
+
 	isCanceled bool
 	isDone     bool
 	err        error

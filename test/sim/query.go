@@ -37,6 +37,9 @@ func (o *operation) CompleteRead(err error) {
 		}
 		o.response, err = o.evaluate(query, &fsm.QueryOptions{Budget: budget})
 		o.revision = query.GetRevision()
+		if err == nil && o.isSpeculative() {
+			err = o.confirmSpeculation(sleep)
+		}
 		o.recordCompletion(err)
 	}, func() {})
 }
@@ -47,9 +50,11 @@ func (n *node) submitQuery(o *operation) *operation {
 
 func (n *node) submitRead(key string) *operation { return n.submitRange(key, "") }
 
-func (n *node) submitRange(key, end string) *operation {
+func (n *node) submitRange(key, end string) *operation { return n.submitQuery(n.buildRange(key, end)) }
+
+func (n *node) buildRange(key, end string) *operation {
 	request := &wire.RangeRequest{Key: []byte(key), End: []byte(end)}
-	return n.submitQuery(&operation{
+	return &operation{
 		description: "read " + key,
 		evaluate: func(query *fsm.Query, options *fsm.QueryOptions) ([]byte, error) {
 			return query.ReadRange(options, request)
@@ -57,7 +62,7 @@ func (n *node) submitRange(key, end string) *operation {
 		checkSuccess: func(o *operation) {
 			n.cluster.checker.checkRange(o, func(key string, _ version) bool { return kv.IsKeyInRange([]byte(key), request.Key, request.End) })
 		},
-	})
+	}
 }
 
 func (n *node) submitLeasedKeysQuery() {

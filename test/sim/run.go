@@ -33,6 +33,8 @@ const (
 	firstPrimitiveSeed = 200_000_000
 	// The seeds from firstReopeningSeed up to firstCoordinationSeed set clusterConfig.maxStateBytes.
 	firstReopeningSeed = 100_000_000
+	// The seeds from firstSpeculationSeed up to firstReopeningSeed add speculative reads, and the odd ones replacements.
+	firstSpeculationSeed = 75_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -84,6 +86,11 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.retainedLogBytes = 500
 		config.snapshotLogBytes = 10 * vfs.BlockBytes
 	}
+	hasSpeculation := seed >= firstSpeculationSeed && seed < firstReopeningSeed
+	if hasSpeculation {
+		config.useLeaderLease = false
+		config.hasReplacements = seed%2 == 1
+	}
 	hasLockClients := seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed
 	if hasLockClients {
 		config.initialVersion = drawElement(random, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
@@ -127,6 +134,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 			// Faults also hit an idle cluster.
 			endTime := c.now + drawElement(random, duration, duration, c.drawDuration(duration))
 			(&worker{cluster: c, endTime: endTime, maxInterval: c.config.electionTimeout / drawElement[time.Duration](random, 2, 10)}).scheduleRequest()
+		}
+		if hasSpeculation {
+			c.scheduleSpeculativeReads(c.now + duration)
 		}
 		c.startProcesses()
 		c.runFor(duration)

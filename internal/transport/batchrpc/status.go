@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"quorate/internal/raft"
 	"quorate/internal/wire"
 )
@@ -65,10 +63,15 @@ const (
 	statusClockField
 	statusFormerClusterField
 	_ // wire.ProbeAncestorField
-	statusVoterField
-	statusReadCapacityField
-	statusRequiredVotersField
-	statusPeerRoundTripField
+	// statusSpeculationField is a message, because package wire writes no field number above 15.
+	statusSpeculationField
+)
+
+const (
+	speculationVoterField = iota + 1
+	speculationCapacityField
+	speculationVoterCountField
+	speculationRoundTripField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -88,10 +91,7 @@ func (s *Status) Encode() []byte {
 	}
 	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
 	message = wire.AppendInt(message, statusFormerClusterField, int64(s.FormerClusterID))
-	message = wire.AppendInt(message, statusVoterField, int64(protowire.EncodeBool(s.IsVoter)))
-	message = wire.AppendInt(message, statusReadCapacityField, s.ReadCapacity)
-	message = wire.AppendInt(message, statusRequiredVotersField, int64(s.RequiredVoterCount))
-	message = wire.AppendInt(message, statusPeerRoundTripField, int64(s.PeerRoundTrip))
+	message = wire.AppendBytes(message, statusSpeculationField, s.encodeSpeculation())
 	for _, id := range s.AncestorIDs {
 		message = wire.AppendInt(message, wire.ProbeAncestorField, int64(id))
 	}
@@ -130,14 +130,10 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.FormerClusterID = reader.Varint
 		case wire.ProbeAncestorField<<3 | wire.VarintType:
 			s.AncestorIDs = append(s.AncestorIDs, reader.Varint)
-		case statusVoterField<<3 | wire.VarintType:
-			s.IsVoter = reader.Varint != 0
-		case statusReadCapacityField<<3 | wire.VarintType:
-			s.ReadCapacity = int64(reader.Varint)
-		case statusRequiredVotersField<<3 | wire.VarintType:
-			s.RequiredVoterCount = int(min(reader.Varint, raft.MaxMembers))
-		case statusPeerRoundTripField<<3 | wire.VarintType:
-			s.PeerRoundTrip = time.Duration(min(reader.Varint, uint64(time.Hour)))
+		case statusSpeculationField<<3 | wire.BytesType:
+			if err := s.decodeSpeculation(reader.Bytes); err != nil {
+				return nil, err
+			}
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:
@@ -145,6 +141,30 @@ func DecodeStatus(message []byte) (*Status, error) {
 		}
 	}
 	return s, reader.GetError()
+}
+
+func (s *Status) encodeSpeculation() []byte {
+	message := wire.AppendBool(nil, speculationVoterField, s.IsVoter)
+	message = wire.AppendInt(message, speculationCapacityField, s.ReadCapacity)
+	message = wire.AppendInt(message, speculationVoterCountField, int64(s.RequiredVoterCount))
+	return wire.AppendInt(message, speculationRoundTripField, int64(s.PeerRoundTrip))
+}
+
+func (s *Status) decodeSpeculation(message []byte) error {
+	reader := wire.NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case speculationVoterField<<3 | wire.VarintType:
+			s.IsVoter = reader.Varint != 0
+		case speculationCapacityField<<3 | wire.VarintType:
+			s.ReadCapacity = int64(reader.Varint)
+		case speculationVoterCountField<<3 | wire.VarintType:
+			s.RequiredVoterCount = int(min(reader.Varint, raft.MaxMembers))
+		case speculationRoundTripField<<3 | wire.VarintType:
+			s.PeerRoundTrip = time.Duration(min(reader.Varint, uint64(time.Hour)))
+		}
+	}
+	return reader.GetError()
 }
 
 // Load is measured in reads per second.
