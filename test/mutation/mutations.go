@@ -15,7 +15,7 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, livenessMutations,
+var mutations = slices.Concat(speculationMutations, replicaMutations, writePathMutations, consensusMutations, livenessMutations,
 	slowMachineMutations, sessionMutations, watchMutations, lockMutations, queueMutations, primitiveMutations, spareMutations)
 
 var replicaMutations = []mutation{

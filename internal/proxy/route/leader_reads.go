@@ -22,7 +22,7 @@ const (
 type leaderReads struct {
 	// gainTime is when the leader was last expected to answer before the active upstream.
 	gainTime time.Duration
-	// leaderResumeTime follows a move away from the leader. Its jitter keeps the proxies from returning together.
+	// leaderResumeTime follows a move away from a slow or loaded leader. Its jitter keeps the proxies from returning together.
 	leaderResumeTime time.Duration
 }
 
@@ -32,28 +32,38 @@ func (r *Router) selectReads() {
 	r.Reads = r.Active
 	r.ReadStandby = r.Standby
 	r.Voters = nil
-	if r.shouldReadFromLeader(usedLeader) {
-		r.Voters = r.selectVoters(r.Writes)
+	if !r.isLeaderEligible(usedLeader) {
+		return
 	}
-	if len(r.Voters) == 0 {
+	if !r.isLeaderFaster(usedLeader) {
 		if usedLeader {
 			r.leaderResumeTime = r.now + r.addJitter(r.options.RebalanceInterval)
 		}
 		return
 	}
-	r.Reads = r.Writes
-	if r.Active != r.Reads {
+	r.Voters = r.selectVoters(r.Writes)
+	if len(r.Voters) > 0 && r.Writes != r.Active {
+		r.Reads = r.Writes
 		r.ReadStandby = r.Active
 	}
 }
 
-// shouldReadFromLeader has stricter limits for a move than for staying.
-func (r *Router) shouldReadFromLeader(usedLeader bool) bool {
+// isLeaderEligible checks the conditions that the move itself does not affect. Staying needs half as much as moving.
+func (r *Router) isLeaderEligible(usedLeader bool) bool {
 	leader := r.Writes
 	if r.Active == nil || leader == nil || !leader.isUsable() || !r.isLeader(leader.endpointState) ||
 		r.isInOtherZone(leader.endpointState) || r.now < r.leaderResumeTime {
 		return false
 	}
+	if usedLeader {
+		return r.readRate >= busyReadRate/2 && leader.Status.PeerRoundTrip >= minSavedRoundTrip/2
+	}
+	return r.readRate >= busyReadRate && leader.Status.PeerRoundTrip >= minSavedRoundTrip
+}
+
+// isLeaderFaster compares the leader's latency without a barrier with that of the active upstream, and checks its capacity.
+func (r *Router) isLeaderFaster(usedLeader bool) bool {
+	leader := r.Writes
 	savedTime, capacity := leader.Status.PeerRoundTrip, leader.Status.ReadCapacity
 	leaderLatency := min(leader.latency, leader.lastLatency) + leader.Status.ReadLatency - savedTime
 	gain := r.Active.getExpectedLatency() - leaderLatency
@@ -61,11 +71,9 @@ func (r *Router) shouldReadFromLeader(usedLeader bool) bool {
 		r.gainTime = r.now
 	}
 	if usedLeader {
-		return r.readRate >= busyReadRate/2 && savedTime >= minSavedRoundTrip/2 &&
-			r.now-r.gainTime < maxTimeWithoutGain && r.estimateClusterLoad(leader) < capacity
+		return r.now-r.gainTime < maxTimeWithoutGain && r.estimateClusterLoad(leader) < capacity
 	}
-	return r.readRate >= busyReadRate && savedTime >= minSavedRoundTrip &&
-		gain > savedTime/2 && r.estimateClusterLoad(leader) < capacity*entryLoadPercent/100
+	return gain > savedTime/2 && r.estimateClusterLoad(leader) < capacity*entryLoadPercent/100
 }
 
 // estimateClusterLoad takes the connected followers as a sample of all. Unlike the leader's own load, the sum hardly

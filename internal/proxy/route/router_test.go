@@ -37,6 +37,8 @@ type world struct {
 	random  *rand.Rand
 	servers []*server
 	proxies []*simulatedProxy
+	// extraReadCount prompt reads accompany each simulated one.
+	extraReadCount uint64
 }
 
 type simulatedProxy struct {
@@ -106,7 +108,7 @@ func (p *simulatedProxy) Probe(u *Upstream) {
 // sendRead reports a late read as a Channel does.
 func (p *simulatedProxy) sendRead() {
 	w, active := p.world, p.Active
-	p.counts.ReadCount++
+	p.counts.ReadCount += 1 + w.extraReadCount
 	if p.responseTime = max(p.responseTime, w.findServer(active).getResponseTime(w.now)); p.responseTime > w.now+p.LateThreshold {
 		p.events = append(p.events, event{w.now + p.LateThreshold, func() {
 			if p.Active == active {

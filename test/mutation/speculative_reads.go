@@ -1,0 +1,61 @@
+package main
+
+var (
+	speculationSeeds = selectSchedule("SeedsWithSpeculativeReads")
+	deposedLeader    = suite{packagePath: "./test/proxysim", testPattern: "DeposedLeader"}
+	speculationCodec = suite{packagePath: "./internal/transport/batchrpc", testPattern: "Speculative"}
+)
+
+// speculationMutations break the reads that a leader answers without a barrier.
+var speculationMutations = []mutation{
+	{
+		"speculative read needs one voter less", "internal/raft/speculative_reads.go",
+		"count >= q.RequiredCount", "count >= q.RequiredCount-1",
+		exhaustiveSearch,
+	},
+	{
+		"speculative read is never refused", "internal/raft/speculative_reads.go",
+		"count >= q.RequiredCount", "count >= 0",
+		speculationSeeds,
+	},
+	{
+		"speculative read precedes the term's first commit", "internal/raft/speculative_reads.go",
+		" || n.commitIndex < n.log.getMembershipIndex()", "",
+		exhaustiveSearch,
+	},
+	{
+		"speculative read counts a learner", "internal/raft/speculative_reads.go",
+		"peer.isVerified && membership.IsVoter(peer.id)", "peer.isVerified",
+		exhaustiveSearch,
+	},
+	{
+		"speculative read counts an unverified process", "internal/raft/speculative_reads.go",
+		"peer.isVerified && membership.IsVoter(peer.id)", "membership.IsVoter(peer.id)",
+		selectRaftTest("ReadQuorumHoldsOnlyVerifiedProcesses"),
+	},
+	{
+		"speculative read counts a revoked process", "internal/raft/speculative_reads.go",
+		"if n.isVerified {", "if true {",
+		selectRaftTest("ReadQuorumHoldsOnlyVerifiedProcesses"),
+	},
+	{
+		"speculative read does not wait for apply", "internal/replica/speculative_reads.go",
+		"if s.commitIndex.Load() <= r.appliedIndex.Load() {", "if true {",
+		speculationSeeds,
+	},
+	{
+		"speculative read accepts any term", "internal/transport/batchrpc/speculation.go",
+		"a.report == report &&", "a.report.Incarnation == report.Incarnation &&",
+		deposedLeader,
+	},
+	{
+		"speculative read accepts an earlier answer", "internal/transport/batchrpc/speculation.go",
+		" && a.endID >= endID", "",
+		speculationCodec,
+	},
+	{
+		"speculative read accepts any process", "internal/transport/batchrpc/speculation.go",
+		"a.report == report &&", "a.report.Term == report.Term &&",
+		speculationCodec,
+	},
+}
