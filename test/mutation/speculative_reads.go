@@ -44,6 +44,12 @@ var speculationMutations = []mutation{
 		speculationSeeds,
 	},
 	{
+		"speculative read fails without a condition", "internal/service/executor/batch_stream.go",
+		"s.sendResponse(flushQueue, r, batchrpc.NewErrorResponse(err))",
+		"s.stream.Respond(flushQueue, r.id, batchrpc.NewErrorResponse(err))",
+		suite{packagePath: "./test/proxy", testPattern: "QuorumOfEachSpeculativeResponse"},
+	},
+	{
 		"speculative read accepts any term", "internal/transport/batchrpc/speculation.go",
 		"a.report == report &&", "a.report.Incarnation == report.Incarnation &&",
 		deposedLeader,
