@@ -50,6 +50,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [threading](threading.md) | Dedicated threads, pacing and core binding |
 | | [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
 | | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
+| | [speculative-reads](speculative-reads.md) | The leader answers a proxy's reads while the proxy asks the voters for their term |
 | | [read-order](read-order.md) | A read follows only the writes of its proxy that can change it |
 | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |

@@ -71,7 +71,26 @@ Wrong guess: that every move away needs a pause of 5 to 15 s. A lull between two
 
 ## Figures
 
-FIGURES
+[round-trips.sh](experiments/proxy-cpu/round-trips.sh) on an idle 32-core VM: 2.8 ms of round trip, mutual TLS and auth, three alternating runs of 3 s against `d507a100`. Latencies are in ms, as p50 / p99, and CPU times in µs per request.
+The fleet's writes run throughout. Two deployed runs, one of each build, did not finish in time, as [before](proxy-cpu.md#latency-of-the-deployed-fleet).
+
+| Row | Build | Read | Write | Replicas | Rack proxy |
+|---|---|---|---|---|---|
+| Aggregated, rate 3, three replicas; target 5 / 10 | Before | 8.6 / 11.2, 8.5 / 12.8, 8.6 / 11.3 | 8.5-8.6 / 11.1-11.3 | 23-26 | 32-37 |
+| | **After** | 4.5 / 8.0, 4.6 / 8.3, 4.5 / 8.4 | 8.1-8.3 / 9.9-10.9 | 27-31 | 41-47 |
+| The same, five replicas | Before | 8.8 / 11.8, 8.6 / 11.3, 8.7 / 11.2 | 8.6-8.8 / 11.2-11.4 | 46-56 | 36-38 |
+| | **After** | 4.7 / 8.6, 4.6 / 8.5, 4.5 / 8.2 | 8.3-8.5 / 10.1-11.0 | 49-54 | 42-50 |
+| Rate 10, five replicas | Before | 13.1 / 31, 14.6 / 33, 15.1 / 31 | 11.9-13.4 / 28-31 | 15 | 18-19 |
+| | **After** | 13.1 / 38, 13.6 / 32, 10.6 / 27 | 13.4-15.6 / 28-38 | 14-15 | 20-21 |
+| Deployed, two racks of 30 hosts; target 7.5 | Before | 11.6 / 13.7, 11.5 / 13.6 | 10.5-10.6 / 12.6-13.0 | 152-200 | 75-77 |
+| | **After** | 7.6 / 9.0, 7.5 / 10.4 | 10.4-10.6 / 12.5-12.9 | 146-159 | 92-98 |
+
+- The aggregated target is met. The deployed one is reached in one run of two.
+- **A rack proxy takes about a quarter more CPU time.** Half the latency makes it send twice the messages, and each has its queries.
+- **At rate 10 there is no clear gain, and writes take 2 ms longer.** That rack proxy uses 2.1 to 2.4 of its 3 cores, which is the probable cause. It was not traced.
+- The aggregated p99 is near a write's latency. That fits the reads of hot keys, which [wait for a write](read-order.md) of their proxy.
+- Eight messages per latency instead of four gave 4.2-4.3 / 7.6-8.1 aggregated, and 7.1 / 8.3-8.4 deployed. The replicas then took 41 to 48 µs in the first row, and the rack proxy 113 in the last. It was not kept.
+- The leader's capacity of 150,000 reads a second for each core is an estimate from [3.8 µs per request](network-latency.md#at-the-full-size) at ten times the fleet. No run had more than two racks, or separate machines.
 
 ## Tests
 
@@ -81,5 +100,7 @@ FIGURES
 | test/sim, seeds from 75,000,000 | Real replicas under all faults. Reads go to each process that takes itself for the leader, and queries pass every partition |
 | test/proxysim, `-run Speculative` | Real proxies with a deposed leader, frozen voters, restores and replicas of 0.4 |
 | `go run ./test/mutation -run 'speculative read'` | Eleven deliberate bugs, of which the search catches three and the simulators three |
+
+Eight scenarios of test/fault passed with `-delay 1ms` and a `busyReadRate` of 10, so that the recorded reads were speculative: isolation, splits, one-way partitions, a frozen leader, membership changes, lost disks, constant transfers and random faults.
 
 No test can show that the consensus stage publishes before it sends, because a simulated step is atomic.
