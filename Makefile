@@ -6,9 +6,12 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The tests of internal/bench and test/overload offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|lockmodel|fault|release|overload)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
-PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/archive test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
+# They start in this order, so the slowest are first.
+PROCESS_PACKAGES = $(addprefix quorate/,test/clients test/e2e test/upgrade test/proxy internal/bench/command test/archive test/watch test/isolation test/differential test/unique)
+# These tests of test/proxy limit the longest latency of a call, so no other package runs beside them.
+LATENCY_TESTS := TestFirstWritesOfDistantClientsDelayNoOther|TestBurstOfDistantClientsDelaysNoOther
 
-.PHONY: build check release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
+.PHONY: build check release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-race-state test-race-servers test-python test-python-newest test-python-oldest lint lint-python go-proto python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -42,8 +45,10 @@ test-compat:
 # Unit tests and end-to-end tests with real processes.
 test: bin/etcd bin/etcdctl bin/etcdutl bin/seaweedfs
 	go test -timeout 30m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
-	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
-	go test -p 1 ./internal/bench ./test/overload
+	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) -skip '$(LATENCY_TESTS)' $(PROCESS_PACKAGES)
+	go test -run '$(LATENCY_TESTS)' ./test/proxy
+	go test ./internal/bench
+	go test ./test/overload
 
 # The model of locks, and the simulator. For a long run: make test-sim SEEDS=100000
 SEEDS ?= 2000
@@ -75,12 +80,20 @@ test-fuzz:
 # `make test` runs the tests that are omitted here. SEQUENTIAL_TESTS drive the store or a model from one goroutine, and take minutes under
 # the race detector. It also cannot meet the request rates or memory limits of test/watch, test/isolation and the skipped bench tests.
 SEQUENTIAL_TESTS := KeepInvariantsUnderOverlappingNamesAndWrites|TestLocksAgreeWithReferenceAndAmongReplicas|TestHashesDoNotDependOnSnapshotsOrProgressOfDeletions|TestMassExpiryDoesNotDelayShortLease|TestSharesAndGroupsAgreeWithReferenceAndAmongReplicas|TestRandomQueueLogsMatchTheReference|TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel|TestPrefetchChangesNoResult|TestOverloadKeepsGoodputAndEnds|TestOverloadOfIrregularBottleneck|TestSmallLeaseExpiresBeforeBacklogOfLargeLeases|TestQuotaUseIsExactAndIndependentOfLocalTiming
+# The tests of these packages start no server, and the slowest use one core.
+STATE_PACKAGES = $(filter quorate/internal/state/% quorate/internal/raft,$(QUICK_PACKAGES))
 # Each of these tests starts a cluster whose processes use several cores. Instrumented, one bcrypt hash takes about a second.
-PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -p 1 -parallel $$(($$(nproc) / 4 + 1)) -timeout 30m
-test-race: bin/etcd bin/etcdctl
-	go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' $(filter quorate/internal/%,$(QUICK_PACKAGES))
-	go test $(PROCESS_RACE_FLAGS) ./test/e2e ./test/proxy ./test/clients ./test/unique
-	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
+PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -parallel $$(($$(nproc) / 3 + 1)) -timeout 30m
+test-race: test-race-state test-race-servers
+
+test-race-state:
+	go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' $(STATE_PACKAGES)
+
+# The packages run one at a time. `-p 1` would also compile on one core.
+test-race-servers: bin/etcd bin/etcdctl
+	go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' $(filter-out $(STATE_PACKAGES),$(filter quorate/internal/%,$(QUICK_PACKAGES)))
+	printf './test/%s\n' e2e proxy clients unique | xargs -n 1 go test $(PROCESS_RACE_FLAGS)
+	go test $(PROCESS_RACE_FLAGS) -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 # With the newest grpcio and protobuf, and with the oldest supported ones, which are Debian's.
 test-python: test-python-newest test-python-oldest

@@ -50,7 +50,7 @@ func runMutations(namePattern string, seedCount int) error {
 	}
 	// A suite uses several cores, but the compilation that precedes it is mostly sequential.
 	var group errgroup.Group
-	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	baselineChecks, failures := map[suite]func() error{}, make([]error, len(mutations))
 	for index, m := range mutations {
 		if !nameFilter.MatchString(m.name) {
