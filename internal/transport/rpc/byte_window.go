@@ -67,10 +67,13 @@ func (c *connection) enableByteWindowLocked() {
 	}
 }
 
-// getSendableBytesLocked returns how many bytes of s flow control and the byteWindow allow. It may be negative.
+// getSendableBytesLocked returns how many bytes of s flow control and the two windows allow. It may be negative.
 func (s *stream) getSendableBytesLocked() int {
 	c := s.connection
 	byteCount := min(s.getStreamWindowLocked(), c.sendWindowBytes)
+	if c.callWindow.holdsResponses && s.refusalObserver != nil {
+		return 0
+	}
 	if w := &c.byteWindow; w.size != 0 && !s.carriesRenewals {
 		return min(byteCount, w.size-w.sentBytes)
 	}

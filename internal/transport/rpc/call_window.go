@@ -51,8 +51,12 @@ type callWindow struct {
 	// isProbeOnly means that the client is never told a lower limit.
 	isProbeOnly bool
 	isClosed    bool
-	pacer       callPacer
-	meanRate    meanRate
+	// holdsResponses keeps the responses of KV calls until the client has acknowledged the first closure. It sends
+	// calls without a limit until then, and their responses would lengthen the queue in which renewals wait.
+	// Unlike the other fields, the writers read it, under the connection's mutex.
+	holdsResponses bool
+	pacer          callPacer
+	meanRate       meanRate
 }
 
 // usesCCore recognizes the gRPC library of Python, Ruby, PHP and C++. At a stream limit it fails calls, hangs or spins (journal/stream-limit-breaks-grpcio.md).
@@ -138,6 +142,10 @@ func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
 		}
 	} else {
 		c.server.slowProbeTime.recordEvent(c.socket.GetPollTime())
+		// With unread input, the ACK may be waiting for this process, and not for the link.
+		if w.size == 0 && !w.isProbeOnly && !c.socket.HasUnreadInput() {
+			w.holdsResponses = true
+		}
 		c.closeCallWindowLocked(flushQueue)
 		c.sampleLinkLocked(flushQueue)
 		c.reportCallProbeLocked(1)
@@ -171,6 +179,10 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	}
 	if w.unacknowledgedCount--; w.unacknowledgedCount > 0 {
 		return
+	}
+	if w.holdsResponses {
+		w.holdsResponses = false
+		c.scheduleFlushLocked(flushQueue)
 	}
 	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.isClosed, w.size != 0
 	// The wait for a saturated poller depends on its number of sockets more than on their calls.

@@ -123,3 +123,44 @@ func TestServerSurvivesProbeAfterRefusedRenewalStream(t *testing.T) {
 	_ = peer.socket.Close()
 	testutil.RequireNoError(t, receiveValue(t, shutdownErrors))
 }
+
+// hasDataBeforePingAck sends a PING, and reports whether a DATA frame of streamID precedes its ACK.
+func (p *rawPeer) hasDataBeforePingAck(t *testing.T, streamID uint32) (hasData bool) {
+	testutil.RequireNoError(t, p.framer.WritePing(false, [8]byte{}))
+	for {
+		switch frame := testutil.RequireResult(p.framer.ReadFrame())(t).(type) {
+		case *h2.DataFrame:
+			hasData = hasData || frame.StreamID == streamID
+		case *h2.PingFrame:
+			if frame.IsAck() {
+				return hasData
+			}
+		}
+	}
+}
+
+func TestResponsesWaitUntilFirstClosureOfWindowIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	const method, callCount, heldStreamID, otherStreamID = "/test/Get", 200, 1001, 1003
+	service := newTestService()
+	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
+	service.router.HandleUnary(method, func(queue *FlushQueue, call Call, _ []byte) { call.Reply(queue, nil) })
+	service.router.RefuseUnderOverload(method, func(CallInfo, int) {})
+	server := serveTestService(t, service, testutil.RequireResult(net.Listen("unix", ""))(t), listener.Options{})
+	peer, acknowledgment := connectRenewingPeer(t, server.address, callCount, 0)
+	for limit := peer.readStreamLimit(); limit != 0; {
+		limit = peer.readStreamLimit()
+	}
+	peer.writeFrames(encodeCall(heldStreamID, method, nil))
+	if peer.hasDataBeforePingAck(t, heldStreamID) {
+		t.Fatal("a KV call was answered before the ACK of the stream limit 0, expected its response to wait")
+	}
+	peer.writeFrames(encodeCall(otherStreamID, "/test/Generate", encodeSize(0)))
+	if !peer.hasDataBeforePingAck(t, otherStreamID) {
+		t.Fatal("another call was not answered, expected only KV calls to wait")
+	}
+	peer.writeFrames(acknowledgment, acknowledgment)
+	if streamID := readFrameOfType[*h2.DataFrame](peer).StreamID; streamID != heldStreamID {
+		t.Fatalf("the next response is that of stream %d, expected %d", streamID, heldStreamID)
+	}
+}

@@ -131,7 +131,7 @@ func (c *connection) drainBlockedStreamsLocked() {
 		}
 		s := c.streams.GetStream(c.blockedStreamIDs[0])
 		if s != nil && s.getStreamWindowLocked() > 0 && s.getSendableBytesLocked() <= 0 {
-			// The next round of the byteWindow continues with s.
+			// The next round of the byteWindow, or the ACK that the callWindow awaits, continues with s.
 			return
 		}
 		c.blockedStreamIDs = c.blockedStreamIDs[1:]
