@@ -1,6 +1,10 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"quorate/internal/platform/cacheline"
+)
 
 // heapArity halves the depth of a binary heap, and with it the cache misses.
 const heapArity = 4
@@ -22,6 +26,8 @@ type expiryQueue struct {
 	entries pagedArray[queueEntry]
 	// positions maps a slot index to the index of its entry. All queues of a table share it.
 	positions *pagedArray[uint32]
+	// refreshEnd is the position below which refreshEntries continues.
+	refreshEnd uint32
 }
 
 func (q *expiryQueue) getFirst() *queueEntry { return q.entries.getElement(0) }
@@ -58,4 +64,24 @@ func (q *expiryQueue) replaceEntry(position uint32, entry queueEntry) {
 
 func (q *expiryQueue) setEntry(position uint32, entry *queueEntry) {
 	*q.entries.getElement(position), *q.positions.getElement(entry.slotIndex) = *entry, position
+}
+
+// refreshEntries copies the current deadlines to the next entries of a sweep from the last position to the first.
+// Most entries are leaves, and stay where they are. One that becomes the first instead has to sink through every level.
+func (q *expiryQueue) refreshEntries(slots *pagedArray[Lease]) {
+	const entryCount = 32
+	if q.refreshEnd == 0 || q.refreshEnd > q.entries.length {
+		q.refreshEnd = q.entries.length
+	}
+	start := q.refreshEnd - min(q.refreshEnd, entryCount)
+	for position := start; position < q.refreshEnd; position++ {
+		slotIndex := q.entries.getElement(position).slotIndex
+		cacheline.PrefetchValue(slots.getElement(slotIndex))
+		cacheline.PrefetchValue(q.positions.getElement(slotIndex))
+	}
+	for ; q.refreshEnd > start; q.refreshEnd-- {
+		entry := *q.entries.getElement(q.refreshEnd - 1)
+		entry.deadline = slots.getElement(entry.slotIndex).Deadline
+		q.replaceEntry(q.refreshEnd-1, entry)
+	}
 }

@@ -186,6 +186,7 @@ func (t *Table) findDueEntry(queue *expiryQueue, logTime time.Duration) *queueEn
 			return first
 		}
 		queue.replaceEntry(0, queueEntry{deadline: deadline, id: first.id, slotIndex: first.slotIndex})
+		queue.refreshEntries(&t.slots)
 	}
 	return nil
 }

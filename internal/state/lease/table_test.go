@@ -145,3 +145,32 @@ func BenchmarkRenew(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkRenewalsWithExpiry renews each of a million leases every 3 s of log time, and looks for due ones every millisecond.
+func BenchmarkRenewalsWithExpiry(b *testing.B) {
+	const leaseCount, renewalsPerStep = 1_000_000, 333
+	table := NewTable(nil)
+	ids := rand.Perm(leaseCount)
+	for id := range leaseCount {
+		table.Grant(int64(id+1), 10, 0)
+	}
+	renewalCount := 0
+	var logTime time.Duration
+	runStep := func() {
+		logTime += time.Millisecond
+		for range renewalsPerStep {
+			table.Renew(table.Find(int64(ids[renewalCount%leaseCount]+1)), logTime)
+			renewalCount++
+		}
+	}
+	var expiryDuration time.Duration
+	for b.Loop() {
+		runStep()
+		startTime := time.Now()
+		if expired := table.FindExpired(logTime, false); expired != nil {
+			b.Fatalf("lease %x expired at %v", expired.ID, logTime)
+		}
+		expiryDuration += time.Since(startTime)
+	}
+	b.ReportMetric(100*expiryDuration.Seconds()/logTime.Seconds(), "%core")
+}
