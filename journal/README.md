@@ -109,6 +109,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [network-comparison](network-comparison.md) | Rates, overload and slow machines beside `5c152d4`, across a network |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
+| | [where-the-time-goes](where-the-time-goes.md) | Each load between machines, beside the limit of their network |
+| | [renewal-collapse](renewal-collapse.md) | Why a million workers did not recover from a failover |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
 | | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
 | | [revocation](revocation.md) | Tokens that end with their certificate, and local users on the peer port |

@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -137,6 +138,7 @@ func (p *Proxy) failCalls(flushQueue *rpc.FlushQueue) {
 		l.failWaiting(flushQueue)
 	}
 	p.renewals.FailWaiting(flushQueue)
+	p.renewalRetries.restartCalls(flushQueue, math.MaxInt)
 	// A frozen upstream would keep the dedicated streams until its connection ends. They fail after maxAttempts.
 	if links, probeTime := p.routing.active.Load(), time.Duration(p.probeTime.Load()); links != nil && probeTime != 0 && flushQueue.GetPollTime()-probeTime >= unavailableTimeout {
 		for _, l := range links.data {

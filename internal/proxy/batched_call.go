@@ -89,7 +89,7 @@ func (c *forwardedCall) HandleResponse(flushQueue *rpc.FlushQueue, response *bat
 		if !c.proxy.session.DeferRead(c, c.conflictCount) {
 			c.RunFlush(flushQueue)
 		}
-	case response.Form == batchrpc.FormRetry:
+	case response.Form == batchrpc.FormRetry, c.method == renewMethod && response.IsOverloaded():
 		c.retryCall(flushQueue)
 	case response.Form == batchrpc.FormSeparate && c.isWrite:
 		c.startFetch(flushQueue, response.Body)

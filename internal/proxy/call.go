@@ -290,6 +290,8 @@ func (c *forwardedCall) retryCall(flushQueue *rpc.FlushQueue) {
 	}
 	if err := c.proxy.checkAvailability(c.caller.RequiresLeader); err != nil {
 		c.failCall(flushQueue, err)
+	} else if c.method == renewMethod {
+		c.proxy.renewalRetries.addCall(flushQueue, c)
 	} else {
 		flushQueue.RunAfter(retryDelay, c.startAttempt)
 	}
@@ -339,6 +341,9 @@ func (c *forwardedCall) failCall(flushQueue *rpc.FlushQueue, err error) {
 func (c *forwardedCall) releaseCall(flushQueue *rpc.FlushQueue) {
 	c.returnCredit(flushQueue)
 	c.releaseDedicatedCost()
+	if c.method == renewMethod {
+		c.proxy.renewalRetries.restartCalls(flushQueue, restartsPerRenewal)
+	}
 	if c.isInChangeQueue {
 		c.proxy.changes.finishCall(flushQueue)
 	}

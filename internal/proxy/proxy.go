@@ -97,8 +97,10 @@ type Proxy struct {
 	revocations   revocationCopy
 	methods       methodCache
 	keepAlives    keepAliveStreams
-	locks         *lock.Service
-	watches       *feed.Client
+	// renewalRetries holds the renewals that no upstream has accepted.
+	renewalRetries renewalRetries
+	locks          *lock.Service
+	watches        *feed.Client
 	// readFences is nil unless Serve runs the proxy.
 	readFences *readFences
 	// localConn makes calls that take the same path as those of clients.
@@ -154,6 +156,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
 	}
 	p.lists.waiting = map[string][]*separateCall{}
+	p.keepAlives.tokenWaiters = map[renewalCaller][]*keepAliveStream{}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
 	binding.Register(ctx, router, p.localConn, options.Logger)

@@ -1,18 +1,12 @@
 package proxy
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/keepalive"
@@ -20,13 +14,12 @@ import (
 	"quorate/internal/wire"
 )
 
-// renewalTokenDelay precedes each request for a renewal token. It exempts the streams of a single renewal.
-const renewalTokenDelay = 250 * time.Millisecond
-
 // keepAliveStreams holds the open LeaseKeepAlive calls.
 type keepAliveStreams struct {
 	mutex   sync.Mutex
 	streams map[*keepAliveStream]struct{}
+	// tokenWaiters holds the streams whose request for a renewal token is not yet sent.
+	tokenWaiters map[renewalCaller][]*keepAliveStream
 }
 
 // keepAliveStream is a client's LeaseKeepAlive call. It answers only with the upstream's
@@ -51,28 +44,13 @@ func (p *Proxy) acceptKeepAlive(flushQueue *rpc.FlushQueue, transport rpc.Server
 	}
 	s := &keepAliveStream{proxy: p}
 	s.Transport, s.Renewer = transport, s
-	if getOwnToken(transport) != "" {
-		s.scheduleTokenRequest()
+	if token := getOwnToken(transport); token != "" {
+		p.scheduleTokenRequest(renewalCaller{connectionID: transport.GetConnectionID(), token: token}, s)
 	}
 	p.keepAlives.mutex.Lock()
 	defer p.keepAlives.mutex.Unlock()
 	p.keepAlives.streams[s] = struct{}{}
 	return s
-}
-
-func (s *keepAliveStream) scheduleTokenRequest() {
-	time.AfterFunc(renewalTokenDelay, func() {
-		if s.Transport.IsAbandoned() {
-			return
-		}
-		var token wrapperspb.StringValue
-		err := s.proxy.localConn.Invoke(rpc.WithCallInfo(context.Background(), s.Transport), wire.IssueRenewalTokenMethod, &emptypb.Empty{}, &token)
-		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
-			s.scheduleTokenRequest()
-		} else if token.Value != "" {
-			s.renewalToken.Store(&token.Value)
-		}
-	})
 }
 
 func (k *keepAliveStreams) listStreams() []*keepAliveStream {

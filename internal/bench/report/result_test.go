@@ -78,8 +78,8 @@ func TestObjectiveAllowsThreeIdleEchoes(t *testing.T) {
 
 func TestMergeNamesSlowestProcess(t *testing.T) {
 	var results []*Result
-	for index, latency := range []time.Duration{100, 900, 200} {
-		results = append(results, buildResult(t, latency*time.Microsecond, 10, &Findings{}))
+	for index, latency := range []time.Duration{100 * time.Microsecond, 900 * time.Microsecond, 200 * time.Microsecond} {
+		results = append(results, buildResult(t, latency, 10, &Findings{}))
 		results[index].ProcessIndex = index
 	}
 	partial, err := MergeResults(results[:2])

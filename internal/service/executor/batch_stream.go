@@ -186,9 +186,12 @@ func (s *batchStream) failRequest(flushQueue *rpc.FlushQueue, r *request, err er
 		return
 	}
 	s.observeFailure(flushQueue, r, err)
-	if errors.Is(err, node.ErrUnverified) || batchrpc.IsReplicaFailure(err) {
+	switch {
+	case err == rpctypes.ErrGRPCRequestTooManyRequests: //nolint:errorlint // errors.Is would compare messages.
+		s.sendResponse(flushQueue, r, batchrpc.NewOverloadedResponse())
+	case errors.Is(err, node.ErrUnverified) || batchrpc.IsReplicaFailure(err):
 		s.respondWithForm(flushQueue, r, batchrpc.FormRetry)
-	} else {
+	default:
 		s.sendResponse(flushQueue, r, batchrpc.NewErrorResponse(err))
 	}
 }

@@ -1,6 +1,7 @@
 package batchrpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -67,6 +68,17 @@ var ErrRevokedProxy = status.Error(codes.Unavailable, "quorate: the certificate 
 func IsReplicaFailure(err error) bool {
 	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCStopped) ||
 		errors.Is(err, ErrRevokedProxy)
+}
+
+// overloadedBody is encoded once, because a refusal must cost less than the work that it avoids.
+var overloadedBody = wire.AppendStatus(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+
+// NewOverloadedResponse returns the FormError of rpctypes.ErrGRPCRequestTooManyRequests.
+func NewOverloadedResponse() Response { return Response{Form: FormError, Body: overloadedBody} }
+
+// IsOverloaded reports whether r equals NewOverloadedResponse.
+func (r *Response) IsOverloaded() bool {
+	return r.Form == FormError && bytes.Equal(r.Body, overloadedBody)
 }
 
 // NewErrorResponse returns the FormError of err.
