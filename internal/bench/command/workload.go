@@ -71,6 +71,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.proxyProgram, "program", "bin/quorate", "'PATH [FLAG...]' of the system's proxy")
 	flags.StringVar(&f.topology.CADirectory, "ca-dir", "", "use mutual TLS, with a certificate per host from the CA in this output `directory` of quorate tls")
 	flags.Var(netaddr.NewListFlag(&f.topology.Machines), "machines", "address of each process's machine; its hosts then use the next machine's rack proxies")
+	flags.IntVar(&f.topology.RackMachineCount, "rack-machines", 1, "with --machines, the number of following machines whose rack proxies each host lists")
 	flags.Var(netaddr.NewListFlag(&f.echoEndpoints), "echo-endpoints", "first time an idle echo to these servers, and add three times its p99 to the objective")
 	flags.StringVar(&f.topology.OutputPrefix, "output-prefix", "", "keep the proxies' logs and the profiles in files whose paths start with this `prefix`")
 

@@ -27,7 +27,11 @@ func (d *Deployment) startRackProxies(ctx context.Context) error {
 	first, end := driver.GetProcessShare(d.rackProxyCount, options.ProcessIndex, options.ProcessCount)
 	var addresses []string
 	if len(d.config.Machines) > 0 {
-		addresses, options.Endpoints = d.listRackAddresses(options.ProcessIndex), d.listRackAddresses((options.ProcessIndex+1)%options.ProcessCount)
+		addresses = d.listRackAddresses(options.ProcessIndex)
+		options.Endpoints = nil
+		for offset := range d.config.RackMachineCount {
+			options.Endpoints = append(options.Endpoints, d.listRackAddresses((options.ProcessIndex+1+offset)%options.ProcessCount)...)
+		}
 	} else {
 		if addresses, err = local.FindFreeAddresses(end - first); err != nil {
 			return err
@@ -48,8 +52,12 @@ func (d *Deployment) startRackProxies(ctx context.Context) error {
 		return err
 	}
 	d.profileTargets = append(d.profileTargets, profileTarget{"rack-proxy", addresses[0], options.TLSConfig})
-	// The other machine starts its last rack proxy after the others.
-	return d.WaitUntilReady(ctx, options.Endpoints[len(options.Endpoints)-1:], local.CheckListening)
+	for _, endpoint := range options.Endpoints {
+		if err := d.WaitUntilReady(ctx, []string{endpoint}, local.CheckListening); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *Deployment) listRackAddresses(processIndex int) (addresses []string) {

@@ -57,9 +57,11 @@ type Config struct {
 	RackProxyCount int
 	// RackProxy and HostProxy are "PATH [FLAG...]".
 	RackProxy, HostProxy string
-	// Machines is empty, or holds the address of each process's machine. The hosts of a process then use the rack proxies of the next one.
-	Machines   []string
-	ProxyCores local.Cores
+	// Machines is empty, or holds the address of each process's machine. The hosts of a process then use the rack proxies
+	// of the next RackMachineCount machines.
+	Machines         []string
+	RackMachineCount int
+	ProxyCores       local.Cores
 	// UserName is as for local.NewWorkspace.
 	UserName string
 	// OutputPrefix, if set, starts the paths of the proxies' logs and of the profiles.
@@ -81,6 +83,8 @@ func (c *Config) Validate(processCount int) error {
 		return fmt.Errorf("--proxies is %d, expected at least one for each of the %d generator processes", c.RackProxyCount, processCount)
 	case len(c.Machines) != 0 && len(c.Machines) != processCount:
 		return fmt.Errorf("--machines has %d addresses, expected one for each of the %d generator processes", len(c.Machines), processCount)
+	case len(c.Machines) != 0 && (c.RackMachineCount < 1 || c.RackMachineCount > processCount):
+		return fmt.Errorf("--rack-machines is %d, expected 1 to %d", c.RackMachineCount, processCount)
 	}
 	return nil
 }
