@@ -137,7 +137,10 @@ func New(config Config) (*Client, error) {
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.releasesAtExit = config.ReleasesAtExit
-	c.watcher = contenderWatcher{client: c, watches: map[int64]*contenderWatch{}, requestSignal: make(chan struct{}, 1)}
+	c.watcher = contenderWatcher{
+		client: c, watches: map[int64]*contenderWatch{}, idleWatchIDs: map[watchedKey]int64{},
+		requestSignal: make(chan struct{}, 1),
+	}
 	c.generationWatches = map[generationID]*generationWatch{}
 	c.suspensionTimeout = config.SuspensionTimeout
 	c.waiterProbes.Interval = c.scaleTTL(retryFraction)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -24,15 +25,21 @@ const lowLatencyMetadataKey = "quorate-low-latency"
 // watchSuspended is the watchID of a lock whose watch a server has ended. The next listing of its lease resumes it.
 const watchSuspended = -1
 
+// idleWatchTimeout is how long a watch outlasts its lock. The next contender of that name and lease has the same key,
+// and takes the watch over, which saves every server on the path a cancellation and a creation.
+const idleWatchTimeout = 200 * time.Millisecond
+
 // contenderWatcher follows the keys of all locks of a client on one stream. It delivers grants, and shortens the time
 // until a holder learns of a loss. No lock is extended because of it, so a stream that is stuck costs only time.
 // The client's mutex guards its fields.
 type contenderWatcher struct {
 	client *Client
 	// watches is indexed by watch IDs, which start at 1 and are never reused.
-	watches     map[int64]*contenderWatch
-	lastWatchID int64
-	isRunning   bool
+	watches map[int64]*contenderWatch
+	// idleWatchIDs has the watches without a lock. They exist only on the current stream.
+	idleWatchIDs map[watchedKey]int64
+	lastWatchID  int64
+	isRunning    bool
 
 	// These are IDs for the current stream. A server answers creations in order, and a refusal carries no ID.
 	unsentCreations, unansweredCreations, unsentCancellations []int64
@@ -40,8 +47,17 @@ type contenderWatcher struct {
 	requestSignal chan struct{}
 }
 
+type watchedKey struct {
+	cluster *cluster
+	key     string
+}
+
 type contenderWatch struct {
-	lock *Lock
+	watchedKey
+	// lock is nil while the watch is idle. idleEvents has the events of that time, which idleTimer ends.
+	lock       *Lock
+	idleEvents []*mvccpb.KeyValue
+	idleTimer  *time.Timer
 	// isCreated refers to the current stream.
 	isCreated bool
 }
@@ -51,9 +67,14 @@ func (w *contenderWatcher) addLockLocked(l *Lock) {
 	if l.ctx.Err() != nil {
 		return
 	}
+	key := watchedKey{cluster: l.sharedSession.cluster, key: l.id.key}
+	if id, isIdle := w.idleWatchIDs[key]; isIdle && l.slot != nil {
+		w.takeOverWatchLocked(id, l)
+		return
+	}
 	w.lastWatchID++
 	l.watchID = w.lastWatchID
-	w.watches[l.watchID] = &contenderWatch{lock: l}
+	w.watches[l.watchID] = &contenderWatch{watchedKey: key, lock: l}
 	w.unsentCreations = append(w.unsentCreations, l.watchID)
 	sendSignal(w.requestSignal)
 	if !w.isRunning {
@@ -62,12 +83,70 @@ func (w *contenderWatcher) addLockLocked(l *Lock) {
 	}
 }
 
+// takeOverWatchLocked gives l the idle watch with id. The predecessor held its slot of the leasePool until after the
+// watch became idle, so idleEvents lacks no event of the contender of l.
+func (w *contenderWatcher) takeOverWatchLocked(id int64, l *Lock) {
+	watch := w.watches[id]
+	events := watch.idleEvents
+	w.endIdleTimeLocked(watch)
+	watch.lock = l
+	l.watchID = id
+	for _, keyValue := range events {
+		watch.handleEventLocked(keyValue)
+	}
+}
+
+func (w *contenderWatcher) endIdleTimeLocked(watch *contenderWatch) {
+	delete(w.idleWatchIDs, watch.watchedKey)
+	watch.idleTimer.Stop()
+	watch.idleTimer = nil
+	watch.idleEvents = nil
+}
+
 func (w *contenderWatcher) removeLockLocked(l *Lock) {
-	if watch := w.watches[l.watchID]; watch != nil && watch.isCreated {
-		w.unsentCancellations = append(w.unsentCancellations, l.watchID)
+	id := l.watchID
+	watch := w.watches[id]
+	if watch == nil {
+		return
+	}
+	l.watchID = 0
+	if _, hasIdleWatch := w.idleWatchIDs[watch.watchedKey]; hasIdleWatch || !watch.isCreated || l.slot == nil {
+		w.cancelWatchLocked(id)
+		return
+	}
+	watch.lock = nil
+	w.idleWatchIDs[watch.watchedKey] = id
+	var timer *time.Timer
+	timer = time.AfterFunc(idleWatchTimeout, func() {
+		w.client.mutex.Lock()
+		defer w.client.mutex.Unlock()
+		if watch.idleTimer == timer {
+			w.cancelWatchLocked(id)
+		}
+	})
+	watch.idleTimer = timer
+}
+
+func (w *contenderWatcher) cancelWatchLocked(id int64) {
+	if w.watches[id].isCreated {
+		w.unsentCancellations = append(w.unsentCancellations, id)
 		sendSignal(w.requestSignal)
 	}
-	delete(w.watches, l.watchID)
+	w.forgetWatchLocked(id)
+}
+
+func (w *contenderWatcher) forgetWatchLocked(id int64) {
+	if watch := w.watches[id]; watch.lock == nil {
+		w.endIdleTimeLocked(watch)
+	}
+	delete(w.watches, id)
+}
+
+// forgetIdleWatchesLocked follows the end of a stream.
+func (w *contenderWatcher) forgetIdleWatchesLocked() {
+	for _, id := range w.idleWatchIDs {
+		w.forgetWatchLocked(id)
+	}
 }
 
 // suspendWatchLocked replaces a watch that has ended with err by listings.
@@ -99,6 +178,7 @@ func (w *contenderWatcher) runStreams() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	w.isRunning = false
+	w.forgetIdleWatchesLocked()
 	for _, watch := range w.watches {
 		w.suspendWatchLocked(watch.lock, err)
 	}
@@ -111,6 +191,7 @@ func (w *contenderWatcher) prepareStream() (isNeeded bool) {
 	w.unsentCreations = nil
 	w.unansweredCreations = nil
 	w.unsentCancellations = nil
+	w.forgetIdleWatchesLocked()
 	for id, watch := range w.watches {
 		watch.isCreated = false
 		w.unsentCreations = append(w.unsentCreations, id)
@@ -179,13 +260,13 @@ func (w *contenderWatcher) takeRequests(c *cluster) (requests []*etcdserverpb.Wa
 	}
 	for _, id := range w.unsentCreations {
 		watch := w.watches[id]
-		if watch == nil || watch.lock.sharedSession.cluster != c {
+		if watch == nil || watch.cluster != c {
 			continue
 		}
 		w.unansweredCreations = append(w.unansweredCreations, id)
 		requests = append(requests, &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 			CreateRequest: &etcdserverpb.WatchCreateRequest{
-				WatchId: id, Key: []byte(watch.lock.id.key), StartRevision: watch.lock.verifiedRevision + 1,
+				WatchId: id, Key: []byte(watch.key), StartRevision: watch.lock.verifiedRevision + 1,
 			},
 		}})
 	}
@@ -208,14 +289,24 @@ func (w *contenderWatcher) handleResponse(response *etcdserverpb.WatchResponse, 
 			w.unsentCancellations = append(w.unsentCancellations, id)
 			sendSignal(w.requestSignal)
 		}
-	case response.Canceled || response.CompactRevision > 0:
-		w.suspendWatchLocked(watch.lock, cancelErr)
-	default:
+	case !response.Canceled && response.CompactRevision == 0:
 		watch.isCreated = true
 		for _, event := range response.Events {
-			watch.lock.handleEventLocked(event.Kv)
+			watch.handleEventLocked(event.Kv)
 		}
+	case watch.lock == nil:
+		w.forgetWatchLocked(id)
+	default:
+		w.suspendWatchLocked(watch.lock, cancelErr)
 	}
+}
+
+func (w *contenderWatch) handleEventLocked(keyValue *mvccpb.KeyValue) {
+	if w.lock == nil {
+		w.idleEvents = append(w.idleEvents, keyValue)
+		return
+	}
+	w.lock.handleEventLocked(keyValue)
 }
 
 func (l *Lock) handleEventLocked(keyValue *mvccpb.KeyValue) {

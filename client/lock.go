@@ -78,7 +78,7 @@ type Lock struct {
 	deferredEvent *mvccpb.KeyValue
 	// verifiedRevision is a revision at which the lock was intact and unmarked. state reflects all changes up to it.
 	verifiedRevision int64
-	// watchID is 0 before the first watch, which watchTimer starts if it is not nil.
+	// watchID is 0 without a watch. watchTimer starts the first one if it is not nil.
 	watchID    int64
 	watchTimer *time.Timer
 	// hasUnknownContender means that an unanswered command may have created the lock's key with another token than that

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/service/lock/layout"
 )
 
 // ErrNoJob means that a queue has no item that can be claimed at once.
@@ -71,7 +71,7 @@ func (q *Queue) SubmitFenced(ctx context.Context, locks []*Lock, items ...Item) 
 	submissions := make([]Submission, len(items))
 	for index, item := range items {
 		if item.ID == "" {
-			item.ID = rand.Text()
+			item.ID = layout.GenerateItemID()
 		}
 		submissions[index].ID = item.ID
 		encoded := &coordinationpb.Item{Id: []byte(item.ID), Value: []byte(item.Value), Priority: item.Priority}

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/locks"
 	"quorate/internal/bench/report"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -141,6 +142,23 @@ func listOlderContender() *tamperer {
 	})
 }
 
+// isGrantEvent is false for the deletions and creations that an idle watch delivers.
+func isGrantEvent(event *mvccpb.Event) bool {
+	return wire.FindEventState(event.Kv.ProtoReflect().GetUnknown()) == grantedState
+}
+
+// dropFirstGrant drops the first grant of a key that contains marker from every stream.
+func dropFirstGrant(marker string) *tamperer {
+	isDropped := map[int]bool{}
+	return tamperEvents(marker, func(callID, _ int, event *mvccpb.Event) []*mvccpb.Event {
+		if isDropped[callID] || !isGrantEvent(event) {
+			return []*mvccpb.Event{event}
+		}
+		isDropped[callID] = true
+		return nil
+	})
+}
+
 // ignoreWaitersReleases answers the release of a contender that was never granted without deleting its key.
 func ignoreWaitersReleases() *tamperer {
 	isGranted := map[int64]bool{}
@@ -157,7 +175,9 @@ func ignoreWaitersReleases() *tamperer {
 			}
 		case *pb.WatchResponse:
 			for _, event := range response.Events {
-				isGranted[event.Kv.CreateRevision] = true
+				if isGrantEvent(event) {
+					isGranted[event.Kv.CreateRevision] = true
+				}
 			}
 		}
 	}
@@ -203,7 +223,7 @@ func TestEachLockCheckFailsOnItsFault(t *testing.T) {
 			report.ArrivalOrder, "was requested after",
 		},
 		{"overtaken waiter", locks.LeanClient, listOlderContender(), report.ArrivalOrder, "oldest contender"},
-		{"lost grant", locks.LeanClient, dropEvents("/locks/", 1, 1), report.OrphanedLock, "no holder"},
+		{"lost grant", locks.LeanClient, dropFirstGrant("/locks/"), report.OrphanedLock, "no holder"},
 		{"abandoned key", locks.LeanClient, ignoreWaitersReleases(), report.OrphanedLock, "remain after"},
 		{"ended lease", locks.LeanClient, reportLeaseEnded(), report.EarlyExpiry, ""},
 		{"duplicate grant", locks.LeanClient, duplicateEvents("/locks/"), report.WatchOrder, ""},

@@ -190,7 +190,7 @@ func TestEachPrimitiveCheckFailsOnItsFault(t *testing.T) {
 	}{
 		{"exceeded capacity", semaphores, grantAtOnce(), report.LockExclusion, "while 2 others"},
 		{"overtaken share", heldSemaphores, listOlderContender(), report.ArrivalOrder, "2 oldest contenders"},
-		{"unused slot", semaphores, dropEvents("/locks/", 1, 1), report.OrphanedLock, "free slot"},
+		{"unused slot", semaphores, dropFirstGrant("/locks/"), report.OrphanedLock, "free slot"},
 
 		{
 			"held name", lockSet,
@@ -203,7 +203,7 @@ func TestEachPrimitiveCheckFailsOnItsFault(t *testing.T) {
 			report.WrongValue, "no lock of the set",
 		},
 		{"overtaken waiter of a set", heldLockSet, listOlderWaiter(), report.ArrivalOrder, "40 oldest contenders"},
-		{"unused name", lockSet, dropEvents("/any-", 1, 1), report.OrphanedLock, "no holder"},
+		{"unused name", lockSet, dropFirstGrant("/any-"), report.OrphanedLock, "no holder"},
 		{
 			"event of another key", lockSet,
 			tamperKeyValues("/any-", func(keyValue *mvccpb.KeyValue) { keyValue.Key = []byte("other") }),

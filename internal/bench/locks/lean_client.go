@@ -52,7 +52,7 @@ type leanLease struct {
 func newLeanClient(p *population, hostIndex, clientIndex int) *leanClient {
 	shard := p.getShard(clientIndex)
 	l := &leanClient{population: p, shard: shard, owner: fmt.Appendf(nil, "bench-host-%d:%d", hostIndex, clientIndex)}
-	l.watches = watchStream{shard: shard, watches: map[int64]*keyWatch{}}
+	l.watches = watchStream{shard: shard, watches: map[int64]*keyWatch{}, idleWatches: map[string]*idleWatch{}}
 	l.renewals = renewalStream{shard: shard, pending: map[int64]pendingRenewal{}}
 	shard.RunFunction(func() {
 		l.link = shard.NewWorkerLink(hostIndex, clientIndex)

@@ -2,31 +2,21 @@ package locks
 
 import (
 	"bytes"
-	"encoding/base32"
-	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
+	"quorate/internal/service/lock/layout"
 )
-
-// drawItemID returns an ID of the length and the distribution of those that package client generates.
-func drawItemID() []byte {
-	random := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())
-	return itemIDEncoding.AppendEncode(nil, random)
-}
-
-var itemIDEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
 // submitItems repeats the same request until it succeeds, which its since_revision makes safe.
 func (l *leanClient) submitItems(queueName string, shard *driver.Shard, values [][]byte, finish func([][]byte, error)) {
 	request := codec.AppendSubmit(nil, queueName, shard.Run.ObservedRevision.Load())
 	ids := make([][]byte, len(values))
 	for index, value := range values {
-		ids[index] = drawItemID()
+		ids[index] = []byte(layout.GenerateItemID())
 		request = codec.AppendItem(request, ids[index], value)
 	}
 	firstSendTime := shard.Now
@@ -110,7 +100,7 @@ func (l *leanWorker) cancelWait() {
 	if l.state == watchingKey {
 		l.queue.items.hasUnseenClaims.Store(true)
 		l.state = sendingRelease
-		l.client.watches.cancelWatch(&l.watch)
+		l.client.watches.retainWatch(&l.watch)
 		l.HandleTimer(0)
 	}
 }
@@ -224,7 +214,7 @@ func (l *leanWorker) handleCutoff() { l.cancelWait() }
 
 func (l *leanWorker) exitQueue(shouldRejoin bool) {
 	l.state = exited
-	l.client.watches.cancelWatch(&l.watch)
+	l.client.watches.retainWatch(&l.watch)
 	l.client.pool.returnLease(l.slot, l.queue.name)
 	if shouldRejoin && l.queue.waitCtx.Err() == nil {
 		l.client.shard.ScheduleRetry(driver.TimerFunc(func(time.Duration) { l.startWork() }))

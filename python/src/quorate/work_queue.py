@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import dataclasses
 import functools
-import uuid
+import secrets
+import time
 import weakref
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -42,6 +43,11 @@ class Submission:
     id: str
     #: Whether the queue already had the caller's ID. That item may be from an unanswered attempt of the same call.
     is_duplicate: bool
+
+
+def _generate_item_id() -> str:
+    """The time only makes recent items neighbors in the cluster's index, which is faster."""
+    return f"{time.time_ns() // 1_000_000:012x}{secrets.token_hex(10)}"
 
 
 def _encode_write(operation: Put | Delete) -> coordination.Operation:
@@ -200,7 +206,7 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             name=self._encoded_name,
             items=[
                 coordination.Item(
-                    id=encode_key(uuid.uuid4().hex if item.id in ("", None) else item.id),
+                    id=encode_key(_generate_item_id() if item.id in ("", None) else item.id),
                     value=encode_value(item.value),
                     priority=item.priority,
                 )

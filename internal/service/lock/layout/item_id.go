@@ -1,0 +1,19 @@
+package layout
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+)
+
+// GenerateItemID returns a unique ID for an item of a work queue: the time in milliseconds and 80 random bits, in hex.
+// The time only makes recent items neighbors in the store's tree, which saves apply its cache misses.
+func GenerateItemID() string {
+	const timeBytes = 6
+	var id [16]byte
+	//nolint:forbidigo // A wrong clock affects only the locality.
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<(64-8*timeBytes))
+	_, _ = rand.Read(id[timeBytes:]) // It never fails.
+	return hex.EncodeToString(id[:])
+}
