@@ -20,14 +20,20 @@ func (l *list) isEmpty() bool { return len(l.entries) == 0 }
 
 // findIndex returns the index of the first entry that does not precede position, and whether it is at position.
 func (l *list) findIndex(position Position) (index int, isFound bool) {
-	// Apply mostly appends a contender, or removes the first.
+	// Apply mostly appends a contender, or accesses one near the start, so the search doubles its range from there.
 	if l.isEmpty() || l.entries[len(l.entries)-1].token < position.Token {
 		return len(l.entries), false
 	}
-	if order := l.entries[0].compareTo(position); order >= 0 {
-		return 0, order == 0
+	start := 0
+	end := 1
+	for end < len(l.entries) && l.entries[end-1].token <= position.Token {
+		if l.entries[end-1].token < position.Token {
+			start = end
+		}
+		end *= 2
 	}
-	return slices.BinarySearchFunc(l.entries, position, listEntry.compareTo)
+	index, isFound = slices.BinarySearchFunc(l.entries[start:min(end, len(l.entries))], position, listEntry.compareTo)
+	return start + index, isFound
 }
 
 func (e listEntry) compareTo(position Position) int {
@@ -82,6 +88,12 @@ func (l *list) replaceContender(contender *Contender) {
 
 // removeContender removes contender, which must be present.
 func (l *list) removeContender(contender *Contender) {
+	if len(l.entries) == 1 {
+		// The array stays, for Table.spareList.
+		l.entries[0] = listEntry{}
+		l.entries = l.entries[:0]
+		return
+	}
 	index, _ := l.findIndex(contender.GetPosition())
 	l.entries[index].isRemoved = true
 	l.removedCount++

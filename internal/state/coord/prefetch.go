@@ -1,11 +1,6 @@
 package coord
 
-import (
-	"cmp"
-	"slices"
-
-	"quorate/internal/platform/cacheline"
-)
+import "quorate/internal/platform/cacheline"
 
 // PrefetchQueue starts to load count consecutive contenders of name, from the one with firstToken on.
 func (t *Table) PrefetchQueue(name []byte, firstToken int64, count int) {
@@ -13,9 +8,7 @@ func (t *Table) PrefetchQueue(name []byte, firstToken int64, count int) {
 	if owner == nil {
 		return
 	}
-	start, _ := slices.BinarySearchFunc(owner.entries, firstToken, func(entry listEntry, token int64) int {
-		return cmp.Compare(entry.token, token)
-	})
+	start, _ := owner.findIndex(Position{Token: firstToken})
 	for _, entry := range owner.entries[start:min(start+count, len(owner.entries))] {
 		cacheline.PrefetchValue(entry.contender)
 	}

@@ -26,6 +26,8 @@ type Table struct {
 	// recreatedNames holds those of RecordRecreation.
 	recreatedNames *btree.BTreeG[recreatedName]
 	byLease        map[int64]*list
+	// spareList is nil, or the last list of byLease that became empty. A worker's next claim needs one at once.
+	spareList *list
 	// moved holds the contenders that cannot be found from their name and lease by FormatKey.
 	moved *btree.BTreeG[*Contender]
 	// marked holds the contenders that have a BreakDeadline.
@@ -203,7 +205,11 @@ func (t *Table) RetireQueue(contender *Contender, revision int64) {
 func (t *Table) insertByLease(contender *Contender) {
 	contenders := t.byLease[contender.Lease]
 	if contenders == nil {
-		contenders = new(list)
+		contenders = t.spareList
+		t.spareList = nil
+		if contenders == nil {
+			contenders = new(list)
+		}
 		t.byLease[contender.Lease] = contenders
 	}
 	contenders.insertContender(contender)
@@ -217,6 +223,7 @@ func (t *Table) removeByLease(contender *Contender) {
 	contenders.removeContender(contender)
 	if contenders.isEmpty() {
 		delete(t.byLease, contender.Lease)
+		t.spareList = contenders
 	}
 	if t.moved.Len() > 0 && contender.isMoved() {
 		t.moved.Delete(contender)

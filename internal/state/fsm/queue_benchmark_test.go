@@ -47,9 +47,11 @@ func newJobGenerator(t testing.TB, itemCount, workerCount int) *jobGenerator {
 	return g
 }
 
-// appendSubmit appends the command that submits an item with a random ID.
+// appendSubmit appends the command that submits an item with an ID like those of the packages: a time, and random digits.
 func (g *jobGenerator) appendSubmit(encoded []byte) []byte {
-	g.id = strconv.AppendUint(g.id[:0], g.random.Uint64(), 16)
+	const revisionsPerMillisecond = 200
+	g.id = strconv.AppendInt(g.id[:0], 1<<44+g.store.GetRevision()/revisionsPerMillisecond, 16)
+	g.id = strconv.AppendUint(g.id, g.random.Uint64(), 16)
 	encoded = wire.AppendBytes(append(encoded, byte(command.KindSubmit), 0), 1, g.name)
 	encoded, offset := wire.BeginMessage(encoded, 2)
 	encoded = wire.EndMessage(wire.AppendBytes(wire.AppendBytes(encoded, 1, g.id), 2, g.value), offset)
@@ -69,7 +71,7 @@ func (g *jobGenerator) buildSeries() [][]byte {
 	return g.commands[:]
 }
 
-// BenchmarkJob submits an item with a random ID, and completes the oldest claim with claim_next, in prefetched series.
+// BenchmarkJob submits an item, and completes the oldest claim with claim_next, in prefetched series.
 // Both commands build a response, as numbered writes do on every replica.
 func BenchmarkJob(b *testing.B) {
 	for _, shape := range []struct{ itemCount, workerCount int }{{100, 0}, {1_000_000, 0}, {0, 100}, {0, 60_000}} {

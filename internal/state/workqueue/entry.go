@@ -56,6 +56,8 @@ type Entry struct {
 	ItemKey   string
 	WorkerKey string
 	Policy    *Policy
+	// hash is that of the other fields. The Table sets it at the insertion.
+	hash uint64
 	// AttemptCount includes the current claim.
 	AttemptCount int32
 	// IsOverwritten means that a put has replaced the item during the current claim.

@@ -10,7 +10,7 @@ import (
 const (
 	treeDegree = 16
 	// entryBytes is the memory of an entry besides its strings, and queueBytes that of a queue besides its entries.
-	entryBytes = 144
+	entryBytes = 160
 	queueBytes = 1024
 )
 
@@ -114,6 +114,8 @@ func (t *Table) insertEntry(owner *queue, entry *Entry) {
 	if set.tree == nil {
 		set.tree = btree.NewWithFreeListG(treeDegree, isBefore, t.freeNodes)
 	}
+	t.buffer = appendPolicy(appendEntry(t.buffer[:0], entry), entry.Policy)
+	entry.hash = xxh3.Hash(t.buffer)
 	set.tree.ReplaceOrInsert(entry)
 	if entry.ItemKey != "" {
 		if set.byItemKey == nil {
@@ -121,7 +123,7 @@ func (t *Table) insertEntry(owner *queue, entry *Entry) {
 		}
 		set.byItemKey[entry.ItemKey] = entry
 	}
-	t.addTotals(owner, entry.State, t.measureEntry(entry), 1)
+	t.addTotals(owner, entry.State, entry.getTotals(), 1)
 }
 
 func (t *Table) removeEntry(owner *queue, entry *Entry) {
@@ -132,8 +134,10 @@ func (t *Table) removeEntry(owner *queue, entry *Entry) {
 	} else {
 		set.tree.Delete(entry)
 	}
-	delete(set.byItemKey, entry.ItemKey)
-	t.addTotals(owner, entry.State, t.measureEntry(entry), -1)
+	if entry.ItemKey != "" {
+		delete(set.byItemKey, entry.ItemKey)
+	}
+	t.addTotals(owner, entry.State, entry.getTotals(), -1)
 	const maxRetainedMapLength = 1024
 	set.peakCount = max(set.peakCount, set.count)
 	if set.count == 0 && set.peakCount > maxRetainedMapLength {
@@ -142,9 +146,9 @@ func (t *Table) removeEntry(owner *queue, entry *Entry) {
 	}
 }
 
-func (t *Table) measureEntry(entry *Entry) totals {
-	t.buffer = appendPolicy(appendEntry(t.buffer[:0], entry), entry.Policy)
-	return totals{count: 1, byteCount: entryBytes + int64(len(t.buffer)), hash: xxh3.Hash(t.buffer)}
+// getTotals follows the insertion of e.
+func (e *Entry) getTotals() totals {
+	return totals{count: 1, byteCount: entryBytes + int64(len(e.ItemKey)+len(e.WorkerKey)), hash: e.hash}
 }
 
 func (t *Table) addTotals(owner *queue, state State, change totals, sign int64) {
