@@ -20,8 +20,8 @@ const moveDelay = 500 * time.Millisecond
 type routing struct {
 	proxy    *Proxy
 	executor rpc.Executor
-	// active carries the feed and the dedicated streams. Any goroutine may load it. It may be nil.
-	active atomic.Pointer[upstreamLinks]
+	// active carries the dedicated streams, and feed the watch feed. Any goroutine may load them. They may be nil.
+	active, feed atomic.Pointer[upstreamLinks]
 
 	// Only tasks of executor use the remaining fields.
 	router *route.Router
@@ -118,6 +118,12 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 	if previous := r.active.Swap(active); active != previous && active != nil {
 		p.options.Logger.Info("using upstream", "endpoint", routes.Active.Address, "reason", routes.Reason)
 		p.connectionCount.Add(1)
+	}
+	feed := r.linksByUpstream[routes.Feed]
+	if previous := r.feed.Swap(feed); feed != previous && feed != nil {
+		if p.watches.EstimateReconnectDuration() > 0 {
+			p.options.Logger.Info("moving the watches", "endpoint", routes.Feed.Address)
+		}
 		p.watches.Reconnect(flushQueue)
 	}
 	r.connectReadLanes(flushQueue)

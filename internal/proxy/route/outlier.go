@@ -68,7 +68,7 @@ func (r *Router) isActiveOutlier() bool {
 		r.lateScore = max(r.lateScore-1, 0)
 	}
 	r.evaluationTime, r.evaluated, r.probeCount, r.lateProbeCount = r.now, r.traffic, 0, 0
-	return r.lateScore >= max(minLateScore<<r.backoffLevel, int(minLateScore*r.traffic.MoveDuration/minStallTime))
+	return r.lateScore >= minLateScore<<r.backoffLevel
 }
 
 func (r *Router) raiseThresholds() {

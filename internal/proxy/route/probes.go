@@ -96,7 +96,7 @@ func (u *Upstream) requestProbe() {
 // startProbes starts those that are due, and returns the time of the next.
 func (r *Router) startProbes() (nextTime time.Duration) {
 	nextTime = never
-	for _, u := range []*Upstream{r.Active, r.Writes} {
+	for _, u := range []*Upstream{r.Active, r.Writes, r.Feed} {
 		if u != nil {
 			u.useEndTime = r.now + lingerTime
 		}
@@ -126,6 +126,8 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 		interval = requestedProbeInterval
 	case u != r.Writes && r.traffic.WriteLatency > slowWriteLatency && u.Status != nil && u.Status.Tier == batchrpc.ReplicaTier:
 		interval = leaderProbeInterval
+	case u == r.Feed && u != r.Active:
+		interval = idleProbeInterval
 	case r.lateScore > 0 || (!r.hasRole(u) && r.now < u.roleTime+lingerTime) || (u == r.Active && (r.candidate != nil || u != r.Reads || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
 		interval = idleProbeInterval
 	}
@@ -214,10 +216,6 @@ func (r *Router) recordOvertaking(winner *Upstream) {
 		u.overtakingCounts[winner]++
 		count, silence := u.overtakingCounts[winner], r.now-u.probeTime
 		u.hasFailed = u.hasFailed || (u.IsStalled && count >= failedProbeCount && silence >= minFailureTime<<r.backoffLevel)
-		// Reads already use the standby. Moving a large feed for a shorter stall would only stall the next upstream.
-		if u == r.Active && u != r.Writes && silence < r.traffic.MoveDuration {
-			continue
-		}
 		if !u.IsStalled && count >= stalledProbeCount && silence >= minStallTime<<r.backoffLevel {
 			if u.IsStalled = true; u == r.Active || u == r.Writes {
 				r.raiseThresholds()

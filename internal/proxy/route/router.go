@@ -1,6 +1,6 @@
 // Package route selects the upstreams of a proxy. It does no I/O: time, randomness and the results of probes are inputs.
 //
-// Reads and the watch feed use the active upstream. A standby is kept connected as the reference for its latency, as the target
+// Reads and a small watch feed use the active upstream. A standby is kept connected as the reference for its latency, as the target
 // of hedged reads, and as its successor. Writes use the leader, as do the reads of a busy
 // proxy while that saves a round trip. Every verdict compares two upstreams, so an election, an
 // overload of all upstreams, or a pause of the proxy itself moves nothing. See journal/routing.md.
@@ -62,6 +62,8 @@ type Traffic struct {
 // Routes is the output of a Router. Each upstream may be nil.
 type Routes struct {
 	Active, Standby, Writes *Upstream
+	// Feed is Active, or a former one that still carries a large watch feed.
+	Feed *Upstream
 	// Reads and ReadStandby take the batched reads. Reads is Active, or the leader if Voters is not empty.
 	Reads, ReadStandby *Upstream
 	// Voters confirm the leader's speculative reads.
@@ -103,6 +105,7 @@ type Router struct {
 	outlierDetector
 	rebalancer
 	leaderReads
+	feedSelector
 }
 
 // New returns a Router without endpoints.
@@ -139,8 +142,9 @@ func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duratio
 	}
 	r.selectRoutes()
 	r.selectReads()
+	feedTime := r.selectFeed()
 	r.disconnectUnused()
-	r.dueTime = max(now, min(r.startRebalancing(), r.connectUpstreams(), r.startProbes()))
+	r.dueTime = max(now, min(feedTime, r.startRebalancing(), r.connectUpstreams(), r.startProbes()))
 	return r.dueTime
 }
 
@@ -232,7 +236,7 @@ func (r *Router) isInOtherZone(e *endpointState) bool {
 }
 
 func (r *Router) hasRole(u *Upstream) bool {
-	return u == r.Active || u == r.Standby || u == r.Writes || u == r.candidate || slices.Contains(r.Voters, u)
+	return u == r.Active || u == r.Standby || u == r.Writes || u == r.Feed || u == r.candidate || slices.Contains(r.Voters, u)
 }
 
 func (r *Router) countResponsive() (count int) {
@@ -244,12 +248,13 @@ func (r *Router) countResponsive() (count int) {
 	return count
 }
 
-// disconnectUnused keeps a failed upstream only while it is active for lack of another, because some calls need no quorum.
+// disconnectUnused keeps a failed upstream only while it has the feed, or is active for lack of another, because
+// some calls need no quorum.
 func (r *Router) disconnectUnused() {
 	for _, u := range slices.Clone(r.upstreams) {
 		switch {
 		case u.Status == nil:
-		case u.hasFailed && u != r.Active:
+		case u.hasFailed && u != r.Active && u != r.Feed:
 			r.removeUpstream(u, true)
 		case r.hasRole(u):
 			u.roleTime = r.now
@@ -275,7 +280,7 @@ func (r *Router) HandleSilence(now time.Duration, u *Upstream) {
 
 func (r *Router) removeUpstream(u *Upstream, hasFailed bool) {
 	r.upstreams = slices.DeleteFunc(r.upstreams, func(other *Upstream) bool { return other == u })
-	for _, role := range []**Upstream{&r.Active, &r.Standby, &r.Writes, &r.Reads, &r.ReadStandby, &r.candidate} {
+	for _, role := range []**Upstream{&r.Active, &r.Standby, &r.Writes, &r.Reads, &r.ReadStandby, &r.Feed, &r.candidate} {
 		if *role == u {
 			*role = nil
 		}

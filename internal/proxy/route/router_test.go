@@ -220,26 +220,6 @@ func TestStandbyOfBusyProxyIsAFollower(t *testing.T) {
 	}
 }
 
-func TestLargeFeedMovesOnlyForLongerStall(t *testing.T) {
-	w := newWorld(t, 4, 12, "")
-	w.announceLeader()
-	for _, p := range w.proxies {
-		p.counts.MoveDuration = 250 * time.Millisecond
-	}
-	w.runFor(time.Minute)
-	slow := w.servers[0]
-	w.requireProxyCount("before the stalls", slow, 2, 5)
-	for _, stall := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
-		w.takeMoves()
-		endTime := w.now + stall
-		slow.getResponseTime = func(now time.Duration) time.Duration { return max(now, endTime) + roundTrip }
-		w.runFor(time.Second)
-		if moves := w.takeMoves(); slices.Contains(moves, "unresponsive") != (stall > 250*time.Millisecond) {
-			t.Errorf("a stall of %v caused the moves %v", stall, moves)
-		}
-	}
-}
-
 func TestCommonDelayMovesNoProxy(t *testing.T) {
 	w := newWorld(t, 3, 9, "")
 	w.runFor(2 * time.Minute)
