@@ -36,3 +36,39 @@ The end of the stream's context now releases it too (`TestUnreadStreamReleasesIt
 ## Many cores
 
 The burst still ended sessions on replicas that started on 32 cores and then got a small quota. The bound now [follows the quota](cpu-quota.md).
+
+## Joins without a bound
+
+**Found by** a CI run of `TestLockBurstOnThrottledReplicasWithManyCoresLosesNoLease`, in which 20 of 160 sessions ended. It was a regression in no release.
+
+**Cause.** Since [apply records the calls](lock-calls-in-apply.md), `Lock` and `Campaign` had no goroutine, and so took no slot. They were left to the limits of a write, but a replica admits about
+200,000 small proposals, and its 28 pollers each had so few sockets that they saw no input delay. Almost nothing was refused. The calls had also become three times cheaper, so that the test's
+2,000 calls/s were about the capacity on a fast machine, and the test passed there. On a slower one, the Joins queued until all timed out, each then cost a `Leave` and a goroutine, and renewals waited behind them.
+
+**Fix.** In a replica, a call holds a slot until its Join has failed or written the key. Only a call that finds no free slot gets a goroutine. A proxy's write window already bounds its Joins.
+
+The test's workload with other quotas, on four cores of a busy machine. A client renews after 3.3 to 3.8 s, and its TTL is 10 s.
+The gap is the longest time between two answered renewals of a client.
+
+| Quota in cores | Version | Runs that lost sessions | Longest gap, s | Successful calls/s |
+|---|---|---|---|---|
+| 0.1 | 0.4 | 0 of 4 | 4.4-4.9 | 602-881 |
+| | Without the bound | 0 of 4 | 4.7-5.7 | 1,709-2,000 |
+| | **With it** | 0 of 5 | 4.3-4.6 | 1,448-1,781 |
+| 0.07 | 0.4 | 0 of 3 | 4.8-8.8 | 320-346 |
+| | Without the bound | 3 of 4 | 8.2-14.5 | 28-723 |
+| | **With it** | 0 of 3 | 4.7-4.9 | 923-1,312 |
+| 0.05 | 0.4 | 0 of 4 | 6.0-8.7 | 24-75 |
+| | Without the bound | 5 of 5 | 14.3-17.7 | 0-6 |
+| | **With it** | 0 of 8 | 5.2-5.9 | 378-632 |
+
+The builds with the bound had the slots of 32 cores until they read their quota. No run could overdraw its quota on 32 cores, as a replica in CI can.
+
+**Cost.** Near the capacity, a throttled replica refuses calls that it would have completed. A replica has at most 64 Joins per core in progress, as in 0.4.
+
+**Wrong guess.** A third of the profile was the zeroing of huge pages for the growing heap. Without huge pages, 155 and 181 calls/s succeeded at 0.04 cores instead of 332 and 316, with no shorter gap.
+
+**Failed version.** It released the slot before a Join was repeated, as each is until the process is registered. In the first seconds, the gap then reached 5.7 to 11.4 s at 0.05 cores, and two of six runs lost sessions
+(one of them with `GOGC=100`). Those runs did not alternate with the final version.
+
+**Tests.** `TestJoinOfReplicaWaitsForSlot`, `TestLockWithoutSlotIsRefusedWithoutJoin`, `TestCanceledLockReleasesSlotWithoutJoin` and `TestJoinOfProxyNeedsNoSlot`.

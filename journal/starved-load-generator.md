@@ -120,5 +120,9 @@ So the backlog uses most of the TTL, and a starved client's own delays use the r
 **Change.** With root, the test runs in its own process and raises its priority; otherwise it runs as in 0.4. Its workload and limits are unchanged. Without the windows, all 80 sessions end.
 Its own process alone was not enough: it only cut the generator's lag beside four other bursts from 239 and 819 ms to 72 and 249.
 
-**Open.** The margin of 0.3 to 1.5 s is the product's, and belongs to the known issue of [TCP relays](link-congestion.md). The test can therefore still fail without starvation, although none of these runs did.
-Two changes might widen it, and were not tried: refusing the calls that arrive while a probe is overdue, and renewing a lease again once its late response is known to have arrived. Both add to the inference about links.
+**The margin** of 0.3 to 1.5 s was the product's, and belongs to the known issue of [TCP relays](link-congestion.md).
+The server closed a window about 1 s into the burst, but answered all calls of the next 2 s, which tripled the backlog. It now holds the responses of KV calls from a connection's first closure until the client
+acknowledges it. Renewals overtake them, and a call that is canceled meanwhile costs the link only its headers. The longest time between two renewals fell from 8.6 to 9.4 s (six runs) to 7.4 to 7.8 s (twelve), on four busy cores.
+
+**Cost.** After a pause of a client or a rise of its latency, the KV calls that it sends before that acknowledgment take up to one more round trip. That was not measured.
+Refusing those calls instead was rejected by reasoning, because it would turn such a pause into errors. `TestResponsesWaitUntilFirstClosureOfWindowIsAcknowledged` checks the rule.

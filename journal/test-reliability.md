@@ -34,3 +34,19 @@ Tests that keep a leader or a lease across their steps still assume that no proc
 | `LargeResponsesStreamThroughBothTiers`, without `GOGC=100` | The rack proxy peaked at 244 MiB of the 288 allowed, and the test failed under the race detector | A heap with few pointers is collected after 32 MiB of growth, not 256. The peak under the race detector is 192 MiB |
 | `RoundsArePacedOnlyUnderLoad`, at 20 µs | Its load lasts 100 ms, and pacing needed two full windows of 50 ms | The windows are 25 ms. The test runs both intervals |
 | Kubernetes' `TestCompact`, with 100 ms | Its embedded etcd and five replicas each passed 50 of 50 alternating runs, at a load average of 78 to 100 on 22 cores | None |
+
+## Latency tests beside other packages
+
+`TestFirstWritesOfDistantClientsDelayNoOther` limits the longest of 40 puts to 150 ms. With the race detector it passed 20 of 20 runs with a core for each, and failed 23 of 24 with a third of a core.
+`make test` ran it beside 40 tests of four other packages. It and `TestBurstOfDistantClientsDelaysNoOther` now run by themselves.
+
+`TestFleetScenariosPass/mass-expiry` has leases of 3 s. With the race detector it passed 16 of 16 runs with a core for each, and failed 1 of 8 when four processes ran all scenarios on two cores,
+with the generator 8 s late. The race run of internal/bench now has the same limit on parallel tests as the other packages that start clusters.
+
+## The duration of CI
+
+A cold run took 27 to 30 minutes on 32 cores, most of which were idle for most of that time. The Python suite is one process of 350 s, the race run of internal/state waits 166 s for one goroutine,
+and the third-party clients take 165 s. These now run one after another on a quarter of the cores. The simulator, the mutations, the fuzzers and then the other race runs use the remaining ones.
+The Python tests therefore no longer share cores with the simulator. `-p 1` had also made the compiler use one core, so each such package now has its own `go test`.
+
+Dividing the Python suite among several processes was rejected, because all of its timed tests would then have run while the simulator saturates the machine.
