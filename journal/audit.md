@@ -247,7 +247,7 @@ it did not record which. The events that they had received were right.
 
 1. **A large delete's remaining work takes about five times as long while consensus is paced.** For a million keys on one replica under 40,000 puts/s, the key count settled after
    1.40, 1.42 and 1.54 s, against 0.27, 0.25 and 0.27 s with the change to `apply.go` reverted, in alternating runs. The slowest put took 10-15 ms against 8-52 ms.
-   The quota is released later, and the operations that [wait for that work](../docs/load-limits.md) are more likely to meet it.
+   The quota is released later, and the operations that [wait for that work](../docs/limits.md) are more likely to meet it.
 2. **A replica skips a hash checkpoint while a deletion is pending**, so divergence is not always detected "within 5 s". That predates this change, which lengthens the interval. `docs/guarantees.md` is corrected.
 3. **No default test is designed to reach the new branch of `stepApply`.** The simulator never paces consensus, and the fault suite's default load is far below 20,000 commands/s.
    The tests of `mvcc` cover `MaintainIncrementally` itself.

@@ -220,7 +220,7 @@ The two figures are from two VMs. [Fault suite](../docs/fault-suite.md) has the 
 
 Each is three runs of 10 s (14 s for `mass-expiry`) of `fleet --scenario NAME` at scale 1 with 2 GB, with at most 0.32 core of steal. The other traffic stayed inside the
 objective's limits in every run, **except with `reconnect`**. Rows with a dagger are of commit `73a65fb` or earlier, on a busier host.
-[Large requests and overload](../docs/load-limits.md) has the limits.
+[Large requests and overload](../docs/limits.md) has the limits.
 
 | Scenario | Target | Measured | Read p99 / p99.9, ms |
 |---|---|---|---|

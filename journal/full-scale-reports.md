@@ -5,7 +5,7 @@ with mutual TLS and auth, on six cores of a busy machine, once each. None report
 
 ## A frozen leader
 
-At `--rate 7` between machines, [15,000 requests were refused](../docs/performance.md#one-slow-or-failed-machine). Here the hosts used two rack proxies, and the leader got SIGSTOP.
+At `--rate 7` between machines, [15,000 requests were refused](../docs/performance.md). Here the hosts used two rack proxies, and the leader got SIGSTOP.
 
 | Load | Freeze | Result |
 |---|---|---|
@@ -15,7 +15,7 @@ At `--rate 7` between machines, [15,000 requests were refused](../docs/performan
 | `--scale 0.1 --rate 2`, above the capacity | 4 s | No refusal; the generator dropped half of its requests, also before the freeze |
 | `--scale 0.02 --rate 22 --read-factor 0.5 --rewrite-factor 100`, above the capacity, replicas on one core | 12 s | 1,602 refusals before the freeze, none in its first 9 s, and 2,301 later |
 
-A refusal above the capacity is [documented](../docs/load-limits.md#overload), and the request is not executed. One below it would break the promise that a freeze costs only time.
+A refusal above the capacity is [documented](../docs/limits.md#overload), and the request is not executed. One below it would break the promise that a freeze costs only time.
 The original run's load machines were nearly saturated, and its record does not say which limit refused. So that case is undecided.
 
 ## Starved host proxies

@@ -23,7 +23,7 @@ The table has the successful calls a second of the test's workload at several qu
 | 0.075 | 0, 3, 663 and 665 | 320 to 997 |
 | 0.06 | 0 to 1 | 32 to 90 |
 
-**A failed attempt** also [paced](../docs/configuration.md#cpu-quotas) new handshakes like large reads, and began its drops after 4 s. A tester (a model) that wrote none of the code found that reconnecting gRPC clients then needed 40% longer under a quota,
+**A failed attempt** also [paced](../docs/configuration.md) new handshakes like large reads, and began its drops after 4 s. A tester (a model) that wrote none of the code found that reconnecting gRPC clients then needed 40% longer under a quota,
 and lost up to 482 of 3,500 leases instead of none. A burst of 5 s also lost a third of its calls. The pacing made no clear difference to the workload above, and was removed.
 
 **Cost.** In a persistent overload, a client without HTTP/2 gets a TLS error after 0.5 s, where it could have waited for 20 s and succeeded. That includes peers on the peer port, which dial again.

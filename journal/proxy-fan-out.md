@@ -69,7 +69,7 @@ It was a congestion collapse. The poller read 128 KiB from each ready connection
 one read in 301. Requests were accepted faster than responses were read. The probe's response waited behind up to 65,536 others, a new connection
 to another replica had no backlog and answered first, and the switch sent every read again. More processors do not change that share.
 
-The command is in [the manual](../docs/load-limits.md#overload). Old and new alternated, with a steal of at most 0.03 core:
+The command is in [the manual](../docs/limits.md#overload). Old and new alternated, with a steal of at most 0.03 core:
 
 | `--rate` | Version | Answered/s | Switches | Errors | Refusals | Watch p99, s |
 |---|---|---|---|---|---|---|

@@ -125,7 +125,7 @@ A stall of 1.3 s on one replica was not the product's: its consensus thread spen
 
 The light clients first shared their process with the heavy ones, and all replicas shared their cores. Once they were separated, the 251 ms beside `LeaseLeases`
 and the 0.3 s beside proxied scans did not recur. The scan of the leases also had no time slices, and now has.
-[Performance](../docs/performance.md#failures-and-limits) has the current figures.
+[Performance](../docs/performance.md) has the current figures.
 
 ## A follower behind large writes
 

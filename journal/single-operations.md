@@ -6,7 +6,7 @@ and one idle client no slower.
 
 ## The first matrix
 
-[docs/performance.md](../docs/performance.md#single-operations) has the current one.
+[docs/performance.md](../docs/performance.md) has the current one.
 
 Five replicas on 3 cores each and the generator on 16 or 17 other cores of one 32-vCPU AMD EPYC VM, over loopback, all on one disk.
 Each figure is the median and range of three alternating runs of 1 to 4 s against etcd 3.7.4. No run had an error or a

@@ -1,4 +1,3 @@
-// Package coordinationpb has the messages and gRPC stubs of Quorate's Coordination service. See coordination.proto.
 package coordinationpb
 
 import (

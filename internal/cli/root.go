@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newUserCommand(), newRoleCommand(), newAuthCommand(),
 	)
 	root.AddCommand(newLockGuardCommand())
+	addHelpDetails(root)
 	return root
 }
 

@@ -1,4 +1,3 @@
-// Package server assembles one replica process: data directory, peer transport, replica and client port.
 package server
 
 import (

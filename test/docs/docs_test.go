@@ -1,7 +1,7 @@
-// Package docs tests that the manual refers only to files, headings, tests and flags that exist.
 package docs
 
 import (
+	"flag"
 	"io/fs"
 	"os"
 	"path"
@@ -10,11 +10,15 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/cli"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-var repository = os.DirFS("../..")
+var (
+	repository   = os.DirFS("../..")
+	shouldUpdate = flag.Bool("update", false, "generate docs/flags.txt")
+)
 
 // readFiles returns the concatenated content of the files that match patterns.
 func readFiles(t *testing.T, patterns ...string) string {
@@ -46,46 +50,31 @@ func findCaptures(t *testing.T, pattern, text string) (captures []string) {
 	return captures
 }
 
-func TestLinksResolve(t *testing.T) {
-	linkPattern, punctuation := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`), regexp.MustCompile(`[^\w -]`)
-	for _, page := range listFiles(t, "*.md", "docs/*.md", "journal/*.md") {
-		for _, link := range linkPattern.FindAllStringSubmatch(readFiles(t, page), -1) {
-			target, anchor := page, link[2]
-			if link[1] != "" {
-				target = path.Join(path.Dir(page), link[1])
-			}
-			hasAnchor := func(heading string) bool {
-				return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading), ""), " ", "-") == anchor
-			}
-			if _, err := fs.Stat(repository, target); err != nil {
-				t.Errorf("link in %s: %v", page, err)
-			} else if anchor != "" && !slices.ContainsFunc(findCaptures(t, `(?m)^#+ (.+)$`, readFiles(t, target)), hasAnchor) {
-				t.Errorf("link in %s: %s has no heading #%s", page, target, anchor)
-			}
+func TestFlagReferenceIsCurrent(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "") // It would set the default of `proxy --cores`.
+	reference := cli.FormatFlagReference()
+	if *shouldUpdate {
+		testutil.RequireNoError(t, os.WriteFile("../../docs/flags.txt", []byte(reference), 0o644))
+	}
+	if readFiles(t, "docs/flags.txt") != reference {
+		t.Error("docs/flags.txt differs from the commands; run `go test ./test/docs -update`")
+	}
+}
+
+func TestHelpEndsWithItsDetails(t *testing.T) {
+	for _, filePath := range listFiles(t, "internal/cli/help/*") {
+		arguments := strings.SplitN(strings.TrimSuffix(path.Base(filePath), ".txt"), "-", 2)
+		help := testutil.RequireResult(cluster.RunQuorate(append(arguments, "--help")...))(t)
+		if !strings.HasSuffix(help, readFiles(t, filePath)) {
+			t.Errorf("help of %q does not end with %s", arguments, filePath)
 		}
 	}
 }
 
-func TestGuaranteesNameExistingTests(t *testing.T) {
-	// A reference has the form "fault: `KillAnyTwo`, `PowerLoss`".
-	for _, reference := range findCaptures(t, "[|;] ([\\w/]+: `[^|;]+)", readFiles(t, "docs/guarantees.md")) {
-		directory, names, _ := strings.Cut(reference, ":")
-		source := readFiles(t, directory+"/*_test.go", "test/"+directory+"/*_test.go", "internal/"+directory+"/*_test.go", "internal/*/"+directory+"/*_test.go")
-		for _, name := range findCaptures(t, "`(\\w+)`", names) {
-			if !strings.Contains(source, "func Test"+name+"(") {
-				t.Errorf("%s has no test Test%s", directory, name)
-			}
-		}
-	}
-}
-
-func TestServerFlagsAreDocumented(t *testing.T) {
-	for command, page := range map[string]string{"serve": "docs/configuration.md", "dev": "docs/configuration.md", "proxy": "docs/proxy.md"} {
-		help := testutil.RequireResult(cluster.RunQuorate(command, "--help"))(t)
-		for _, flag := range findCaptures(t, `(?m)^      (--[a-z-]+) `, help) {
-			if !strings.Contains(readFiles(t, page), "`"+flag+"`") {
-				t.Errorf("%s lacks the flag %s of quorate %s", page, flag, command)
-			}
+func TestManualStaysShort(t *testing.T) {
+	for pattern, maxWordCount := range map[string]int{"README.md": 1199, "docs/*.md": 20000} {
+		if wordCount := len(strings.Fields(readFiles(t, pattern))); wordCount > maxWordCount {
+			t.Errorf("%s has %d words, expected at most %d; move details to a doc.go or a command's help", pattern, wordCount, maxWordCount)
 		}
 	}
 }

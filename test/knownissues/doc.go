@@ -1,3 +1,3 @@
-// Package knownissues shows the bugs in the README's known issues on real processes. Its tests are expected to fail:
+// Package knownissues shows the bugs of docs/known-issues.md on real processes. Its tests are expected to fail:
 // see testutil.ExpectFailure. The test of a fixed bug loses that mark and moves to the suite of its area.
 package knownissues

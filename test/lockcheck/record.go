@@ -1,5 +1,3 @@
-// Package lockcheck has the clients and the checkers of locks that the simulator and the fault suite share.
-// The checkers read only what clients sent and received, and use no code of the state machine.
 package lockcheck
 
 import (

@@ -1,7 +1,3 @@
-// Command mutation checks that the test suites catch deliberate bugs. It applies each through
-// `go test -overlay`, so the source tree never changes. Run it from the repository root:
-//
-//	go run ./test/mutation [-run REGEXP] [-seeds COUNT]
 package main
 
 import (

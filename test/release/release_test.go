@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/state/fsm"
 	"quorate/test/cluster"
+	"quorate/test/docs"
 )
 
 func runProgram(t *testing.T, directory string, commandLine ...string) string {
@@ -48,6 +49,9 @@ func TestBinariesServeOutsideCheckout(t *testing.T) {
 			runProgram(t, extracted, "tar", "-xf", filepath.Join(clone, "dist", name+".tar.gz"))
 			checkStaticBinary(t, filepath.Join(extracted, name, "quorate"), machine)
 			runProgram(t, filepath.Join(extracted, name), "ls", "CHANGELOG.md", "docs/operations.md", "python/pyproject.toml", "python/src/quorate/py.typed")
+			for _, err := range docs.ListBrokenLinks(os.DirFS(filepath.Join(extracted, name)), "*.md", "docs/*.md") {
+				t.Error(err)
+			}
 		}
 		if err := os.RemoveAll(clone); err != nil {
 			t.Fatal(err)

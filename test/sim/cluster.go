@@ -1,6 +1,3 @@
-// Package sim runs the production replica, Raft, state machine, WAL and snapshot code on one
-// goroutine, over a simulated network, disks and clocks, and checks every guarantee.
-// A seed determines a whole run. docs/simulator.md describes the faults and the checkers.
 package sim
 
 import (

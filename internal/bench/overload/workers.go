@@ -1,5 +1,3 @@
-// Package overload has the workloads whose clients behave like applications: each worker is
-// an unmodified etcd Go client with a concurrency.Session, a deadline on every call, and retries.
 package overload
 
 import (

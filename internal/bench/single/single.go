@@ -1,4 +1,3 @@
-// Package single holds the workloads that time one operation at a time.
 package single
 
 import (

@@ -1,7 +1,3 @@
-// Package budget bounds the memory that a process holds for its clients: responses that are being
-// built or are unsent, watch encodings, open read views, and the requests of long calls. A server or a proxy creates
-// one Budget and passes it to every component that holds such memory. A Reservation also limits each client to a share,
-// and Shares does so for other limits.
 package budget
 
 import (

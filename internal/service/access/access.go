@@ -1,4 +1,3 @@
-// Package access identifies and authorizes the callers of a replica.
 package access
 
 import (

@@ -1,5 +1,3 @@
-// Package api serves etcd's KV, Lease and Watch services, the Coordination service and the methods for proxies on a
-// replica. It routes their requests to package executor, and holds the state of their streams.
 package api
 
 import (

@@ -1,4 +1,3 @@
-// Package audit logs administrative actions, large deletes, broken locks and refusals at a limit.
 package audit
 
 import (

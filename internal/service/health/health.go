@@ -1,4 +1,3 @@
-// Package health derives one verdict from the members' reports, for `quorate status`, /ui and the metrics.
 package health
 
 import (

@@ -1,6 +1,3 @@
-// Package monitor serves a replica's Prometheus metrics at /metrics and its read-only page at /ui.
-//
-// Only request and fsync latencies are recorded as they occur. Everything else is read when it is requested.
 package monitor
 
 import (

@@ -1,14 +1,3 @@
-// Package watch serves etcd's Watch streams, and the feeds of proxies, from a revision-ordered history.
-// A replica and a proxy run the same Hub over different Backends.
-//
-// Each poller has a shard, which owns the streams that the poller accepted. A watcher is a cursor and has no queue:
-//
-//   - A live watcher is at its shard's position. In each round the shard scans the new events once, matches them
-//     through an index of ranges, and encodes them once for each group of watchers with the same Selector.
-//   - A lagging watcher reads the pages of its own range until it has caught up. A watcher lags if it starts at an old
-//     revision, if its stream is full, or if the scan meets a gap: events that are too large or too many to buffer.
-//
-// A feed is the stream on which a proxy subscribes to ranges. It carries each matching event once.
 package watch
 
 import (

@@ -1,8 +1,3 @@
-// Package fsm is the replicated state machine: keys, leases and auth. Its state
-// depends only on the sequence of entries and commands, never on a clock.
-//
-// The store has no rollback, so every command is authorized and checked in full
-// before its first write.
 package fsm
 
 import (

@@ -1,8 +1,3 @@
-// Package session holds the sessions through which proxies number their writes. Apply executes only
-// a session's next number, and keeps the outcomes that the proxy may request again.
-//
-// The sessions and their next numbers are replicated state. The outcomes are a cache: they
-// influence no later command, and a missing one is reported as unknown.
 package session
 
 import (

@@ -1,4 +1,3 @@
-// Package datadir locks a replica's data directory and stores the replica's identity in it.
 package datadir
 
 import (

@@ -1,7 +1,3 @@
-// Package batchrpc is the protocol between a proxy and its upstream, which is a replica or another proxy.
-//
-// One long-lived gRPC stream carries many requests per message, with no headers or trailers per request.
-// Requests are numbered implicitly, from 0 in stream order, and are answered in any order.
 package batchrpc
 
 import (

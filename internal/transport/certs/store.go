@@ -1,4 +1,3 @@
-// Package certs generates TLS certificates and reloads them from files.
 package certs
 
 import (

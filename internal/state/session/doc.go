@@ -1,0 +1,24 @@
+// Package session holds the sessions through which proxies number their writes. Apply executes only
+// a session's next number, and keeps the outcomes that the proxy may request again.
+//
+// The sessions and their next numbers are replicated state. The outcomes are a cache: they
+// influence no later command, and a missing one is reported as unknown.
+//
+// # Protocol
+//
+// A session makes a proxy's writes execute exactly once. It is replicated state.
+//
+//  1. The first proxy registers a session through the log, with the credentials of its first write. A session of its
+//     previous run ends at the next write of any user who has used the new one.
+//  2. A write that leaves its queue takes a position among all calls, and gets a number once its client is confirmed to
+//     be still waiting. Apply executes only a session's next number. A repeated number gets the stored outcome, and a
+//     later one is refused.
+//  3. After a failover the proxy sends all unanswered writes again. Each write names the first unanswered number, which
+//     releases the earlier outcomes.
+//  4. A read names the number of the latest unanswered write that can change its result. The replica runs it once its
+//     barrier has passed and that number is applied.
+//
+// A write that its client canceled, or that an upstream refuses, still uses its number, as a no-op: an earlier copy may
+// have been executed, and only apply knows. The outcomes are a cache that affects no later command. A missing one is
+// reported as unknown. One with large scans holds their positions in the history, not their results.
+package session
