@@ -299,12 +299,42 @@ func TestRetentionKeepsRecentStatesWithTwoArchivers(t *testing.T) {
 	})
 	first.Resume()
 	waitUntilArchived(t, c, location)
+	// The retention removes objects during these calls.
+	for range 10 {
+		verifyArchive(t, location)
+	}
 	second.Kill()
 	stopLoad()
 	history := readHistory(t, c.NewClient())
 	waitUntilArchived(t, c, location)
 	first.Stop()
 	checkRandomRevisions(t, location, history, 3)
+}
+
+func TestArchiverNoticesRemovedObjects(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := filepath.Join(t.TempDir(), "archive")
+	archiver := startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	testutil.RequireNoError(t, os.Remove(listObjects(t, location, "base")[0]))
+	putAndArchive(t, c, location, "key")
+	testutil.RequireNoError(t, os.Rename(location, location+".unmounted"))
+	if exitCode := archiver.WaitForExit(); exitCode != 1 || !strings.Contains(archiver.ReadLog(), "no longer holds this archive") {
+		t.Fatalf("exit code is %d, expected a refusal of the empty location", exitCode)
+	}
+}
+
+func TestArchiverSkipsEndpointOfOtherCluster(t *testing.T) {
+	t.Parallel()
+	c, other := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := t.TempDir()
+	archiver := startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	archiver.Stop()
+	endpoints := append(slices.Repeat(other.GetEndpoints(), 9), c.GetEndpoints()...)
+	startArchiver(t, c, location, "--endpoints", strings.Join(endpoints, ","))
+	putAndArchive(t, c, location, "key")
 }
 
 func TestLagRisesWithoutQuorum(t *testing.T) {

@@ -148,6 +148,8 @@ func TestPromotionIsRefusedWhileArchiveGrows(t *testing.T) {
 	source := testutil.RequireResult(openArchive(t.Context(), location))(t)
 	head := testutil.RequireResult(source.ReadHead(t.Context()))(t)
 	writeHead := func() {
+		// The standby must also notice the growth while it cannot follow.
+		head.LastIndex++
 		head.CurrentTime = time.Now()
 		content := testutil.RequireResult(json.Marshal(head))(t)
 		testutil.RequireNoError(t, os.WriteFile(location+"/next", content, 0o600))
@@ -156,14 +158,14 @@ func TestPromotionIsRefusedWhileArchiveGrows(t *testing.T) {
 	writeHead()
 	result := make(chan error, 1)
 	go func() {
-		_, err := runStandbyCommand(standby, "promote")
+		_, err := runStandbyCommand(standby, "promote", "--accept-data-loss")
 		result <- err
 	}()
 	for ticks := time.Tick(100 * time.Millisecond); len(result) == 0; <-ticks {
 		writeHead()
 	}
 	requireErrorText(t, <-result, "the archive still grows")
-	testutil.RequireResult(runStandbyCommand(standby, "promote", "--force"))(t)
+	testutil.RequireResult(runStandbyCommand(standby, "promote", "--force", "--accept-data-loss"))(t)
 	site.WaitUntilReady()
 	cluster.WaitForKeyCount(t, standby.NewClient(), "key", 1)
 }

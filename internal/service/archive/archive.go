@@ -1,11 +1,11 @@
 // Package archive copies a cluster's committed log and base snapshots to an object store, and replays them.
 //
-// An archive holds these objects. Numbers have 20 digits, so that the names sort by them.
+// An archive holds these objects. Decimal numbers have 20 digits, so that the names sort by them.
 //
-//	archive.json                    the format and the cluster; created once
-//	log/FIRST_INDEX.segment         a replicationpb.Segment; created once, and the next one starts where it ends
-//	base/INDEX-REVISION-TIME.backup a backup file on which the later entries replay; TIME is in Unix microseconds
-//	head.json                       a lower bound of the archive's end; replaced every segmentInterval
+//	archive.json                            the format and the cluster; created once
+//	log/FIRST_INDEX.segment                 a replicationpb.Segment; the next one starts where it ends
+//	base/INDEX-REVISION-TIME-CLUSTER.backup a backup file on which later entries replay; TIME in Unix microseconds
+//	head.json                               a lower bound of the archive's end; replaced every segmentInterval
 //
 // Only one writer can create a segment, so any number of archivers extend one chain.
 package archive
@@ -103,6 +103,20 @@ func (a *Archive) createDescription(ctx context.Context) error {
 		return err
 	}
 	return a.createObject(ctx, descriptionName, content)
+}
+
+// errArchiveReplaced stops an archiver whose directory was unmounted, or whose objects were removed.
+var errArchiveReplaced = errors.New("the location no longer holds this archive")
+
+func (a *Archive) checkDescription(ctx context.Context) error {
+	current, err := Open(ctx, a.store)
+	if err == nil {
+		err = a.checkCluster(descriptionName, current.ClusterID)
+	}
+	if _, isBad := errors.AsType[*ObjectError](err); isBad || errors.Is(err, ErrNoArchive) {
+		return fmt.Errorf("%w: %w", errArchiveReplaced, err)
+	}
+	return err
 }
 
 // checkExclusiveCreation verifies that the store refuses to create an object twice.

@@ -51,7 +51,9 @@ type Archiver struct {
 	// minBaseIndex is that of the last segment, and newestBase is nil until one is known.
 	minBaseIndex atomic.Uint64
 	newestBase   atomic.Pointer[Base]
-	metrics      archiverMetrics
+	// nextListingTime is monotonic, and belongs to archiveBases.
+	nextListingTime time.Duration
+	metrics         archiverMetrics
 }
 
 // NewArchiver returns an Archiver that has not started.
@@ -85,6 +87,9 @@ type endpointRotation struct {
 	activity      string
 	endpointIndex int
 	logLimiter    rate.Sometimes
+	// failureCount counts the attempts since the last success, and refusal is the latest of their errors that no retry resolves.
+	failureCount int
+	refusal      error
 }
 
 // newRotation starts at random, so that several archivers do not all load one replica.
@@ -97,15 +102,28 @@ func (a *Archiver) newRotation(activity string) *endpointRotation {
 
 func (r *endpointRotation) getEndpoint() string { return r.options.Endpoints[r.endpointIndex] }
 
-// handleFailure returns err if it is permanent, and otherwise selects the next endpoint.
+func (r *endpointRotation) recordSuccess() {
+	r.failureCount = 0
+	r.refusal = nil
+}
+
+// hasTriedAll reports whether each endpoint has failed since the last success.
+func (r *endpointRotation) hasTriedAll() bool { return r.failureCount >= len(r.options.Endpoints) }
+
+// handleFailure selects the next endpoint, or returns a permanent error.
+// One endpoint may lead to another cluster, so a refusal is permanent only if no other endpoint works.
 func (r *endpointRotation) handleFailure(err error) error {
+	if errors.Is(err, errUnconditionalStore) || errors.Is(err, errArchiveReplaced) {
+		return err
+	}
 	switch status.Code(err) {
 	case codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument:
-		return fmt.Errorf("%s from %s: %w", r.activity, r.getEndpoint(), err)
+		r.refusal = fmt.Errorf("%s from %s: %w", r.activity, r.getEndpoint(), err)
 	default:
 	}
-	if errors.Is(err, errUnconditionalStore) {
-		return err
+	r.failureCount++
+	if r.refusal != nil && r.hasTriedAll() {
+		return r.refusal
 	}
 	r.metrics.failureCount.Add(1)
 	r.logLimiter.Do(func() { r.options.Logger.Warn("cannot "+r.activity, "endpoint", r.getEndpoint(), "error", err) })

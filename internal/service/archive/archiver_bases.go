@@ -14,6 +14,8 @@ import (
 const (
 	// baseTimeout covers the replica's preparation of a large base, and the upload of one part.
 	baseTimeout = time.Minute
+	// baseListingInterval bounds the time until a base that the operator has removed is replaced.
+	baseListingInterval = 5 * time.Second
 	// minBaseRetryInterval and maxBaseRetryInterval keep a failing store from loading the replicas with bases.
 	minBaseRetryInterval = 250 * time.Millisecond
 	maxBaseRetryInterval = time.Minute
@@ -32,6 +34,7 @@ func (a *Archiver) archiveBases(ctx context.Context) error {
 	for delay := minBaseRetryInterval; ; {
 		switch hasStarted, err := a.renewBase(ctx, rotation.getEndpoint()); {
 		case err == nil || ctx.Err() != nil:
+			rotation.recordSuccess()
 			delay = minBaseRetryInterval
 		case hasStarted:
 			delay = min(2*delay, maxBaseRetryInterval)
@@ -53,16 +56,22 @@ func (a *Archiver) isBaseDue() bool {
 
 // renewBase archives a base if one is due, and then applies the retention.
 func (a *Archiver) renewBase(ctx context.Context, endpoint string) (hasStarted bool, _ error) {
-	if !a.isBaseDue() {
+	if !a.isBaseDue() && clock.ReadMonotonic() < a.nextListingTime {
 		return false, nil
 	}
-	bases, err := a.archive.ListBases(ctx)
+	if err := a.archive.checkDescription(ctx); err != nil {
+		return false, err
+	}
+	bases, err := a.archive.listOwnBases(ctx)
 	if err != nil {
 		return false, err
 	}
+	a.nextListingTime = clock.ReadMonotonic() + baseListingInterval
+	var newest *Base
 	if len(bases) > 0 {
-		a.newestBase.Store(&bases[len(bases)-1])
+		newest = &bases[len(bases)-1]
 	}
+	a.newestBase.Store(newest)
 	if !a.isBaseDue() {
 		return false, nil
 	}
@@ -98,7 +107,7 @@ func (a *Archiver) copyBase(ctx context.Context, endpoint string) (base Base, er
 	if err := reader.receivePart(); err != nil {
 		return base, err
 	}
-	base = Base{Index: reader.part.Index, Revision: reader.part.Revision, Time: clock.ReadWallTime()}
+	base = Base{Index: reader.part.Index, Revision: reader.part.Revision, Time: clock.ReadWallTime(), ClusterID: request.ClusterId}
 	size := int64(len(reader.part.Data)) + reader.part.RemainingBytes
 	if err := a.options.Store.WriteObject(silence.ctx, base.GetName(), reader, size); err != nil {
 		return base, err

@@ -52,11 +52,11 @@ type logWriter struct {
 func (a *Archiver) archiveLog(ctx context.Context) error {
 	writer := &logWriter{Archiver: a}
 	rotation := a.newRotation("archive the log")
-	failureCount, hasLackedEntry := 0, false
+	hasLackedEntry := false
 	for ctx.Err() == nil {
-		err := writer.copyStream(ctx, rotation.getEndpoint(), hasLackedEntry && failureCount >= len(a.options.Endpoints))
+		err := writer.copyStream(ctx, rotation.getEndpoint(), hasLackedEntry && rotation.hasTriedAll())
 		if writer.hasBatches {
-			failureCount = 0
+			rotation.recordSuccess()
 			hasLackedEntry = false
 		}
 		if ctx.Err() != nil || errors.Is(err, errSuperseded) {
@@ -65,9 +65,8 @@ func (a *Archiver) archiveLog(ctx context.Context) error {
 		if err := rotation.handleFailure(err); err != nil {
 			return err
 		}
-		failureCount++
 		hasLackedEntry = hasLackedEntry || status.Code(err) == codes.OutOfRange
-		if failureCount%len(a.options.Endpoints) == 0 {
+		if rotation.failureCount%len(a.options.Endpoints) == 0 {
 			clock.SleepUnlessDone(ctx, retryInterval)
 		}
 	}
@@ -78,6 +77,9 @@ func (a *Archiver) archiveLog(ctx context.Context) error {
 func (w *logWriter) loadTail(ctx context.Context) error {
 	if w.archive == nil {
 		return nil
+	}
+	if err := w.archive.checkDescription(ctx); err != nil {
+		return err
 	}
 	// This archiver replaces a damaged head.
 	head, _ := w.archive.ReadHead(ctx)

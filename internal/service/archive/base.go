@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"quorate/internal/replica"
@@ -14,19 +15,20 @@ import (
 
 const (
 	baseDirectory  = "base"
-	baseNameFormat = "%020d-%020d-%020d.backup"
+	baseNameFormat = "%020d-%020d-%020d-%x.backup"
 )
 
 // Base describes a base snapshot, as its name does.
 type Base struct {
-	Index    uint64    `json:"index"`
-	Revision int64     `json:"revision"`
-	Time     time.Time `json:"time"`
+	Index     uint64
+	Revision  int64
+	Time      time.Time
+	ClusterID uint64
 }
 
 // GetName returns the name of the object.
 func (b Base) GetName() string {
-	return baseDirectory + "/" + fmt.Sprintf(baseNameFormat, b.Index, b.Revision, b.Time.UnixMicro())
+	return baseDirectory + "/" + fmt.Sprintf(baseNameFormat, b.Index, b.Revision, b.Time.UnixMicro(), b.ClusterID)
 }
 
 // ListBases returns the bases, the oldest first.
@@ -35,7 +37,7 @@ func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
 	for _, name := range names {
 		var base Base
 		var unixMicroseconds int64
-		_, err := fmt.Sscanf(name, baseNameFormat, &base.Index, &base.Revision, &unixMicroseconds)
+		_, err := fmt.Sscanf(name, baseNameFormat, &base.Index, &base.Revision, &unixMicroseconds, &base.ClusterID)
 		base.Time = time.UnixMicro(unixMicroseconds).UTC()
 		if err == nil && base.GetName() == baseDirectory+"/"+name {
 			bases = append(bases, base)
@@ -44,9 +46,18 @@ func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
 	return bases, err
 }
 
+// listOwnBases is ListBases for the archiver, to which a base of another cluster must not replace one of its own.
+func (a *Archive) listOwnBases(ctx context.Context) ([]Base, error) {
+	bases, err := a.ListBases(ctx)
+	return slices.DeleteFunc(bases, func(base Base) bool { return base.ClusterID != a.ClusterID }), err
+}
+
 // loadBase returns an *ObjectError unless the base is intact, of this cluster, and at its own name.
 func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, error) {
 	name := base.GetName()
+	if err := a.checkCluster(name, base.ClusterID); err != nil {
+		return nil, err
+	}
 	content, err := a.store.OpenObject(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newObjectError(name, "is missing")
@@ -69,13 +80,13 @@ func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, e
 	if err != nil {
 		return nil, newObjectError(name, "cannot be loaded: %v", err)
 	}
-	var clusterID uint64
+	// An image of cluster version 4 names no cluster.
 	if ancestorIDs := replayer.Machine.GetOrigin().AncestorIDs; len(ancestorIDs) > 0 {
-		clusterID = ancestorIDs[len(ancestorIDs)-1]
+		if err := a.checkCluster(name, ancestorIDs[len(ancestorIDs)-1]); err != nil {
+			return nil, err
+		}
 	}
-	if err := a.checkCluster(name, clusterID); err != nil {
-		return nil, err
-	}
+	replayer.Machine.AddAncestors(a.ClusterID)
 	if revision := replayer.Machine.GetStore().GetRevision(); saved.Position.Index != base.Index || revision != base.Revision {
 		return nil, newObjectError(name, "holds index %d and revision %d", saved.Position.Index, revision)
 	}
@@ -86,7 +97,7 @@ func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, e
 // removeExpired keeps the newest base from before minTime and all that follows it, so that every later time can be
 // restored. It removes in ascending order, on which logWriter.writeSegment relies.
 func (a *Archive) removeExpired(ctx context.Context, minTime time.Time) (removedCount int, _ error) {
-	bases, err := a.ListBases(ctx)
+	bases, err := a.listOwnBases(ctx)
 	if err != nil || len(bases) == 0 {
 		return 0, err
 	}

@@ -33,8 +33,10 @@ type Follower struct {
 	// Head is the latest that the follower has reached.
 	Head Head
 
-	archive *Archive
-	base    Base
+	// latestHeadTime is the highest Head.CurrentTime that it has read, whether or not it has reached it.
+	latestHeadTime time.Time
+	archive        *Archive
+	base           Base
 	// lastSegmentIndex and nextSegmentIndex are first indexes. Both are 0 until a segment has been applied.
 	lastSegmentIndex, nextSegmentIndex uint64
 	// current is the latest segment that had an entry to apply.
@@ -67,6 +69,9 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 	head, headErr := f.archive.ReadHead(ctx)
 	if _, isDamaged := errors.AsType[*ObjectError](headErr); headErr != nil && !isDamaged {
 		return headErr
+	}
+	if headErr == nil && head.CurrentTime.After(f.latestHeadTime) {
+		f.latestHeadTime = head.CurrentTime
 	}
 	indexes, err := f.archive.listSegments(ctx, f.lastSegmentIndex)
 	if err != nil {

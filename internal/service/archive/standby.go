@@ -114,9 +114,9 @@ func (s *Standby) loadNewerBase(ctx context.Context) error {
 }
 
 func (s *Standby) applySegments(ctx context.Context) error {
-	previousHead := s.follower.Head
+	previousHeadTime := s.follower.latestHeadTime
 	err := s.follower.ApplySegments(ctx)
-	if !s.follower.Head.CurrentTime.Equal(previousHead.CurrentTime) {
+	if s.follower.latestHeadTime.After(previousHeadTime) {
 		s.growthTime = clock.ReadMonotonic()
 	}
 	_, isGap := errors.AsType[*GapError](err)

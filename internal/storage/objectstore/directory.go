@@ -17,7 +17,7 @@ import (
 
 const (
 	// partDirectoryName holds the files that are being written.
-	partDirectoryName = "incomplete"
+	partDirectoryName = ".quorate-incomplete"
 	// maxPartIdleTime tells the file of a dead writer from that of a concurrent one.
 	maxPartIdleTime = time.Hour
 )
