@@ -30,7 +30,7 @@ type endpointSet struct {
 
 type endpoint struct {
 	address string
-	// hasAnswered is set by each successful probe, and cleared every probeInterval.
+	// hasAnswered is set by each probe that succeeds or is refused, and cleared every probeInterval.
 	hasAnswered atomic.Bool
 
 	mutex    sync.Mutex
@@ -131,7 +131,8 @@ func (r *Run) probeEndpoint(target *endpoint) {
 		probes.Go(func() {
 			ctx, cancel := context.WithTimeout(dialer.attachToken(r.ctx), attemptTimeout)
 			defer cancel()
-			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(ProbeKey)}); err == nil {
+			// An overloaded endpoint is not frozen, and its hosts would overload the next one.
+			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(ProbeKey)}); err == nil || IsRefusal(err) {
 				target.hasAnswered.Store(true)
 			}
 		})

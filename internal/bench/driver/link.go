@@ -290,5 +290,9 @@ const retryJitter = 5 * minRetryDelay
 
 // ScheduleRetry runs timer after a short random delay.
 func (s *Shard) ScheduleRetry(timer Timer) {
-	s.ScheduleTimer(s.Now+minRetryDelay+time.Duration(s.Random.Int64N(int64(retryJitter))), timer)
+	s.ScheduleTimer(s.drawRetryTime(), timer)
+}
+
+func (s *Shard) drawRetryTime() time.Duration {
+	return s.Now + minRetryDelay + time.Duration(s.Random.Int64N(int64(retryJitter)))
 }

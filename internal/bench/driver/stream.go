@@ -29,15 +29,18 @@ type Stream struct {
 	// attempt is nil between calls.
 	attempt  *streamAttempt
 	isClosed bool
+	// backoff delays the next call. It doubles with each call that ends without a message.
+	backoff time.Duration
 }
 
 // streamAttempt is one call of a Stream. It repeats the shard and the owner, which saves two cache misses per message.
 type streamAttempt struct {
 	shard *Shard
 	// owner is nil once the attempt is abandoned.
-	owner  StreamOwner
-	stream *Stream
-	call   rpc.ClientStream
+	owner      StreamOwner
+	stream     *Stream
+	call       rpc.ClientStream
+	hasMessage bool
 }
 
 // OpenStream opens a stream of method, at once if the link is connected.
@@ -65,7 +68,9 @@ func (s *Stream) SetReceivePaused(isPaused bool) {
 // Restart cancels the current call, and opens another after a short delay.
 func (s *Stream) Restart() {
 	s.abandonAttempt()
-	s.link.Shard.ScheduleRetry(TimerFunc(func(time.Duration) { s.openAttempt() }))
+	shard := s.link.Shard
+	shard.ScheduleTimer(shard.drawRetryTime()+s.backoff, TimerFunc(func(time.Duration) { s.openAttempt() }))
+	s.backoff = min(2*s.backoff+retryJitter, maxRetryDelay)
 }
 
 // Close cancels the stream. The owner gets no more events. A nil Stream is already closed.
@@ -99,6 +104,10 @@ func (s *Stream) abandonAttempt() {
 func (a *streamAttempt) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	a.shard.lockShard(flushQueue)
 	if a.owner != nil {
+		if !a.hasMessage {
+			a.hasMessage = true
+			a.stream.backoff = 0
+		}
 		a.owner.HandleMessage(message)
 	}
 	a.shard.unlockShard()

@@ -192,8 +192,9 @@ func (c *Client) sendSubscribe(flushQueue *rpc.FlushQueue, sent *subscription, p
 		Kind: wire.FeedSubscribe, SubscriptionID: sent.id, Token: sent.token, TokenProof: proof,
 		Key: sent.selector.Key, End: sent.selector.End, HasPrevious: sent.selector.HasPrevious,
 		// The first reply of a connection reveals a cluster that was replaced.
-		NeedsBarrier:  !c.connection.hasSubscribed || (request != nil && request.needsBarrier),
-		IsKnownCaller: request != nil && request.session.wasAuthorized,
+		NeedsBarrier: !c.connection.hasSubscribed || (request != nil && request.needsBarrier),
+		// The resumed subscriptions of one token share its verification.
+		IsKnownCaller: request == nil || request.session.wasAuthorized,
 	}
 	record := sentSubscribe{subscription: sent, request: request}
 	if message.NeedsBarrier {
