@@ -29,7 +29,7 @@ func TestArchiveReplaysAcrossFinalize(t *testing.T) {
 		t.Errorf("output is %q, expected %q", output, expected)
 	}
 	finalizeUpgrade(t, c)
-	testutil.RequireResult(c.RunQuorate("lock", "job", "--", "true"))(t)
+	testutil.RequireResult(cluster.RunQuorate("lock", "job", "--endpoints", c.GetEndpoints()[0], "--", "true"))(t)
 	revision := testutil.RequireResult(c.NewClient().Put(testutil.NewContext(t), "key", "value"))(t).Header.Revision
 	cluster.WaitUntil(t, "the archive has the put", func() (err error) {
 		output, err = restoreRevision(revision)
