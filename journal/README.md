@@ -1,246 +1,296 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, and the guesses that were wrong.
-Figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has the current ones.
+This directory records why Quorate is built as it is. Figures are those of the code at the time, and [the manual](../docs/performance.md) has the current ones.
 
-| Area | Entry | Question |
-|---|---|---|
-| Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
-| | [membership-floor](membership-floor.md) | Keeping an earlier membership from deciding an election or a removal |
-| | [spares](spares.md) | Replacing a dead voter without an operator |
-| | [slow-commits](slow-commits.md) | Log time, repair and elections on a slow network; a stalled apply stage |
-| | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
-| | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
-| | [older-releases](older-releases.md) | Running only beside the previous release, and opening all older data |
-| | [restore-history](restore-history.md) | Locks and tokens after a restore; following a cluster; detecting a rollback |
-| | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
-| | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
-| | [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
-| | [request-hops](request-hops.md) | The median and the tail of a request, hop by hop; what a second stream to the leader cost |
-| | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
-| | [slow-leader](slow-leader.md) | Replacing a slow or silent leader early, without flapping; a distant or returning follower |
-| | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
-| | [exhaustive-search](exhaustive-search.md) | What the tests excluded, and a search over the Raft core |
-| | [faults](faults.md) | What real processes under faults showed |
-| Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
-| | [witness-binding](witness-binding.md) | Keeping a second or restored witness from accepting an old disk |
-| | [import](import.md) | Copying etcd with its auth; tokens after a restore |
-| | [snapshots](snapshots.md) | Incremental files, pacing, and writing large values once |
-| | [catch-up-from-wal](catch-up-from-wal.md) | Memory and catch-up of a replica that was away |
-| | [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
-| | [recovery-pipeline](recovery-pipeline.md) | Rebuilds and backups without a second copy of the data |
-| State | [store](store.md) | Slabs, indexes and history without a heap object per key |
-| | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
-| | [write-path](write-path.md) | Proposing in groups, fair admission, and what limits the write rate |
-| | [log-bytes](log-bytes.md) | Commands as differences from the previous one |
-| | [large-writes](large-writes.md) | Duplicates behind a proxy, a fixed window, and thresholds from measured load |
-| | [apply-prefetch](apply-prefetch.md) | Cache misses in apply: nil checks, tombstones and the length of a prefetch |
-| | [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
-| | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
-| | [coordination-state](coordination-state.md) | Granting locks in apply: the index, large deletes, guards and breaks |
-| | [shares-and-groups](shares-and-groups.md) | Semaphores and groups under lazy range deletes |
-| | [lock-any-in-apply](lock-any-in-apply.md) | Finding a free name of a set, and its waiter, without a scan |
-| | [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
-| | [work-queue](work-queue.md) | Work queues in apply: a replicated table, and its sweep after large deletes |
-| | [queue-prefetch](queue-prefetch.md) | Shortening a job in apply: a prefetch of keys, tree paths and the head of the queue |
-| | [barriers-and-counters](barriers-and-counters.md) | Barriers and counters as keys, and the cost of counting arrivals |
-| | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
-| | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
-| Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
-| | [threading](threading.md) | Dedicated threads, pacing and core binding |
-| | [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
-| | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
-| | [speculative-reads](speculative-reads.md) | The leader answers a proxy's reads while the proxy asks the voters for their term |
-| | [read-order](read-order.md) | A read follows only the writes of its proxy that can change it |
+- [Design decisions](#design-decisions) state a problem, the options with their numbers, and the guesses that were wrong. Start here to understand a part of the system.
+- [Bug reports](#bug-reports) say how a bug showed, its cause, the fix with its cost and failed attempts, and the test.
+- [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
+
+## Design decisions
+
+### Consensus
+
+| Entry | Question |
+|---|---|
+| [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
+| [membership-floor](membership-floor.md) | Keeping an earlier membership from deciding an election or a removal |
+| [spares](spares.md) | Replacing a dead voter without an operator |
+| [slow-commits](slow-commits.md) | Log time, repair and elections on a slow network; a stalled apply stage |
+| [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
+| [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
+| [older-releases](older-releases.md) | Running only beside the previous release, and opening all older data |
+| [restore-history](restore-history.md) | Locks and tokens after a restore; following a cluster; detecting a rollback |
+| [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
+| [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
+| [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
+| [request-hops](request-hops.md) | The median and the tail of a request, hop by hop; what a second stream to the leader cost |
+| [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
+| [slow-leader](slow-leader.md) | Replacing a slow or silent leader early, without flapping; a distant or returning follower |
+| [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
+| [exhaustive-search](exhaustive-search.md) | What the tests excluded, and a search over the Raft core |
+| [faults](faults.md) | What real processes under faults showed |
+
+### Storage
+
+| Entry | Question |
+|---|---|
+| [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
+| [witness-binding](witness-binding.md) | Keeping a second or restored witness from accepting an old disk |
+| [import](import.md) | Copying etcd with its auth; tokens after a restore |
+| [snapshots](snapshots.md) | Incremental files, pacing, and writing large values once |
+| [catch-up-from-wal](catch-up-from-wal.md) | Memory and catch-up of a replica that was away |
+| [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
+| [recovery-pipeline](recovery-pipeline.md) | Rebuilds and backups without a second copy of the data |
+
+### State machine
+
+| Entry | Question |
+|---|---|
+| [store](store.md) | Slabs, indexes and history without a heap object per key |
+| [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
+| [write-path](write-path.md) | Proposing in groups, fair admission, and what limits the write rate |
+| [log-bytes](log-bytes.md) | Commands as differences from the previous one |
+| [large-writes](large-writes.md) | Duplicates behind a proxy, a fixed window, and thresholds from measured load |
+| [apply-prefetch](apply-prefetch.md) | Cache misses in apply: nil checks, tombstones and the length of a prefetch |
+| [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
+| [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
+| [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
+| [memory-settings](memory-settings.md) | Collector pacing and huge pages |
+
+### Locks and queues
+
+| Entry | Question |
+|---|---|
+| [coordination-state](coordination-state.md) | Granting locks in apply: the index, large deletes, guards and breaks |
+| [shares-and-groups](shares-and-groups.md) | Semaphores and groups under lazy range deletes |
+| [lock-any-in-apply](lock-any-in-apply.md) | Finding a free name of a set, and its waiter, without a scan |
+| [lock-model](lock-model.md) | An exhaustive check of all forms of lock on one name |
+| [work-queue](work-queue.md) | Work queues in apply: a replicated table, and its sweep after large deletes |
+| [queue-prefetch](queue-prefetch.md) | Shortening a job in apply: a prefetch of keys, tree paths and the head of the queue |
+| [barriers-and-counters](barriers-and-counters.md) | Barriers and counters as keys, and the cost of counting arrivals |
+| [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
+| [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
+| [lock-calls-in-apply](lock-calls-in-apply.md) | Recording the calls of etcd's Lock service on their keys |
+| [coordination-transport](coordination-transport.md) | Carrying commands, grants and status details through proxies |
+| [coordination-throughput](coordination-throughput.md) | Where the CPU of a grant goes with 8,000 locks, in replicas and proxies |
+| [lock-handover](lock-handover.md) | The hops of one lock's handover, and five variants that gained nothing |
+| [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
+| [release-at-exit](release-at-exit.md) | Passing on the locks of a killed worker before its TTL |
+
+### Watches
+
+| Entry | Question |
+|---|---|
+| [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
+| [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
+| [watch-memory](watch-memory.md) | Large events for streams that do not read |
+
+### Serving requests
+
+| Entry | Question |
+|---|---|
+| [transport](transport.md) | A gRPC server on epoll, against grpc-go |
+| [threading](threading.md) | Dedicated threads, pacing and core binding |
+| [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
 | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
-| | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
-| | [poller-scheduling](poller-scheduling.md) | Fair queuing, the writer loop, core scaling, io_uring, and what each low-level trick gains |
-| | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
-| | [idle-cost](idle-cost.md) | The wake-ups of an idle replica, and parking its loops |
-| | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
-| | [release-comparison](release-comparison.md) | What is faster and slower than in the earlier releases |
-| | [comparison-with-0.4](comparison-with-0.4.md) | What the executor, the proxy's order and the queues gain together |
-| | [overload](overload.md) | Refusing when the queue is in the sockets |
-| | [flow-control](flow-control.md) | Not sending the excess: who sizes a window, and how a queue differs from a slow path |
-| | [direct-clients](direct-clients.md) | Leases without a host proxy, under a CPU quota or on a full link |
-| | [routing](routing.md) | Leaving a slow upstream, hedging, and when not to move |
-| | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
-| | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
-| | [watch-memory](watch-memory.md) | Large events for streams that do not read |
-| | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
-| | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
-| | [large-responses](large-responses.md) | Large reads and lists through a proxy |
-| | [bursts](bursts.md) | Backpressure for bursts of large writes and reads |
-| | [request-limits](request-limits.md) | Flags that raise the limits of a request without changing how it applies |
-| | [herds](herds.md) | Thousands of identical lists: finishing some, and sharing their response |
-| | [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |
-| | [proxy-cpu](proxy-cpu.md) | Deferred input and a shared stream of reads; the floors of a rack proxy's time and of the bytes; a proxy under a CPU quota |
-| | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
-| | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
-| | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
-| | [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
-| | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
-| | [lock-calls-in-apply](lock-calls-in-apply.md) | Recording the calls of etcd's Lock service on their keys |
-| | [coordination-transport](coordination-transport.md) | Carrying commands, grants and status details through proxies |
-| | [coordination-throughput](coordination-throughput.md) | Where the CPU of a grant goes with 8,000 locks, in replicas and proxies |
-| | [lock-handover](lock-handover.md) | The hops of one lock's handover, and five variants that gained nothing |
-| | [go-package-on-coordination](go-package-on-coordination.md) | Shared leases, epochs and the renewals' own connection in package `client` |
-| | [go-primitives](go-primitives.md) | Queues, semaphores and groups on the lifecycle of a lock in package `client` |
-| | [suspension](suspension.md) | A lock that pauses during an outage, in Go and in `quorate lock` |
-| | [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
-| | [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |
-| | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
-| | [python-asyncio](python-asyncio.md) | One definition of each method for threads and tasks; the public watch |
-| | [python-primitives](python-primitives.md) | Suspension, work queues and transfers in Python |
-| | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
-| | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
-| | [replica-cpu](replica-cpu.md) | Where a direct request's CPU time goes, what the slowest reads wait for, and one executor |
-| | [where-the-time-goes-one-machine](where-the-time-goes-one-machine.md) | The latency and the CPU time of `fleet` beside their limits, and what stands in the way |
-| | [token-extension](token-extension.md) | How use extends a signed token on every replica |
-| | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
-| | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
-| Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
-| | [endurance](endurance.md) | Counting bad seconds, and who injects the faults |
-| | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
-| | [generator-checks](generator-checks.md) | The generator's stalls: its heap, and a checker thread that did not help |
-| | [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
-| | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
-| | [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |
-| | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
-| | [network-comparison](network-comparison.md) | Rates, overload and slow machines beside `5c152d4`, across a network |
-| | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
-| | [where-the-time-goes](where-the-time-goes.md) | Each load between machines, beside the limit of their network |
-| | [renewal-collapse](renewal-collapse.md) | Why a million workers did not recover from a failover |
-| Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
-| | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
-| | [revocation](revocation.md) | Tokens that end with their certificate, and local users on the peer port |
-| | [proxy-replacement](proxy-replacement.md) | Passing listeners to a new proxy, and the streams that cannot move |
-| | [undo-and-export](undo-and-export.md) | Undoing a change, and returning to etcd |
-| | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
-| Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
-| | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
-| | [lock-fault-record](lock-fault-record.md) | Checkers of the Coordination service, and their records under faults |
-| | [primitive-fault-record](primitive-fault-record.md) | The same for shares, groups, queues, barriers and counters |
-| | [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
-| | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
-| | [starved-load-generator](starved-load-generator.md) | Why three overload tests failed on starved cores |
-| | [unique-writes](unique-writes.md) | The search for a put that no request explained |
+| [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
+| [poller-scheduling](poller-scheduling.md) | Fair queuing, the writer loop, core scaling, io_uring, and what each low-level trick gains |
+| [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
+| [idle-cost](idle-cost.md) | The wake-ups of an idle replica, and parking its loops |
+| [replica-cpu](replica-cpu.md) | Where a direct request's CPU time goes, what the slowest reads wait for, and one executor |
+| [token-extension](token-extension.md) | How use extends a signed token on every replica |
+| [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
+| [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
+| [json-on-pollers](json-on-pollers.md) | Repeated JSON reads over HTTP/1.1, without `net/http` |
 
-[experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
+### Proxies
 
-## Bugs
+| Entry | Question |
+|---|---|
+| [speculative-reads](speculative-reads.md) | The leader answers a proxy's reads while the proxy asks the voters for their term |
+| [read-order](read-order.md) | A read follows only the writes of its proxy that can change it |
+| [routing](routing.md) | Leaving a slow upstream, hedging, and when not to move |
+| [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
+| [large-responses](large-responses.md) | Large reads and lists through a proxy |
+| [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |
+| [proxy-cpu](proxy-cpu.md) | Deferred input and a shared stream of reads; the floors of a rack proxy's time and of the bytes; a proxy under a CPU quota |
+| [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
+| [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
+| [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
+| [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
+| [tcp-confirmation](tcp-confirmation.md) | Why a proxy confirms no write over TCP by PINGs |
+| [proxy-speed](proxy-speed.md) | The speed of both proxy tiers, and the stalls of a one-core rack proxy |
 
-Each entry says who found the bug, how it showed, its cause, the fix with its cost and failed attempts, and the test.
+### Overload
+
+| Entry | Question |
+|---|---|
+| [overload](overload.md) | Refusing when the queue is in the sockets |
+| [flow-control](flow-control.md) | Not sending the excess: who sizes a window, and how a queue differs from a slow path |
+| [direct-clients](direct-clients.md) | Leases without a host proxy, under a CPU quota or on a full link |
+| [bursts](bursts.md) | Backpressure for bursts of large writes and reads |
+| [request-limits](request-limits.md) | Flags that raise the limits of a request without changing how it applies |
+| [herds](herds.md) | Thousands of identical lists: finishing some, and sharing their response |
+| [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
+| [renewal-collapse](renewal-collapse.md) | Why a million workers did not recover from a failover |
+| [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |
+
+### Client packages
+
+| Entry | Question |
+|---|---|
+| [go-package-on-coordination](go-package-on-coordination.md) | Shared leases, epochs and the renewals' own connection in package `client` |
+| [go-primitives](go-primitives.md) | Queues, semaphores and groups on the lifecycle of a lock in package `client` |
+| [suspension](suspension.md) | A lock that pauses during an outage, in Go and in `quorate lock` |
+| [python-coordination](python-coordination.md) | The same in Python, and its handover rate |
+| [python-event-loop](python-event-loop.md) | Running the Python package on threads that start once |
+| [python-asyncio](python-asyncio.md) | One definition of each method for threads and tasks; the public watch |
+| [python-primitives](python-primitives.md) | Suspension, work queues and transfers in Python |
+| [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
+
+### Operations
+
+| Entry | Question |
+|---|---|
+| [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
+| [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
+| [revocation](revocation.md) | Tokens that end with their certificate, and local users on the peer port |
+| [proxy-replacement](proxy-replacement.md) | Passing listeners to a new proxy, and the streams that cannot move |
+| [undo-and-export](undo-and-export.md) | Undoing a change, and returning to etcd |
+| [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
+
+### Measurements
+
+| Entry | Question |
+|---|---|
+| [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
+| [release-comparison](release-comparison.md) | What is faster and slower than in the earlier releases |
+| [comparison-with-0.4](comparison-with-0.4.md) | What the executor, the proxy's order and the queues gain together |
+| [where-the-time-goes-one-machine](where-the-time-goes-one-machine.md) | The latency and the CPU time of `fleet` beside their limits, and what stands in the way |
+| [baseline](baseline.md) | The first complete version, and what tuning gained |
+| [endurance](endurance.md) | Counting bad seconds, and who injects the faults |
+| [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
+| [generator-checks](generator-checks.md) | The generator's stalls: its heap, and a checker thread that did not help |
+| [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
+| [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
+| [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |
+| [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
+| [network-comparison](network-comparison.md) | Rates, overload and slow machines beside `5c152d4`, across a network |
+| [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
+| [where-the-time-goes](where-the-time-goes.md) | Each load between machines, beside the limit of their network |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.4 cost |
+| [figures-before-0.5](figures-before-0.5.md) | The tables that the manual had for earlier releases |
+
+### Reviews and tests
+
+| Entry | Question |
+|---|---|
+| [code-review](code-review.md) | What a first reader of the tree and the manual found |
+| [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
+| [lock-fault-record](lock-fault-record.md) | Checkers of the Coordination service, and their records under faults |
+| [primitive-fault-record](primitive-fault-record.md) | The same for shares, groups, queues, barriers and counters |
+| [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
+| [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
+| [unique-writes](unique-writes.md) | The search for a put that no request explained |
+| [fault-record](fault-record.md) | A record of 30 minutes under faults |
+
+## Bug reports
+
+### Bugs: consensus and storage
 
 | Entry | Bug |
 |---|---|
 | [abandoned-leader](abandoned-leader.md) | A follower abandoned a leader that it could not replace |
-| [applied-write-rejected](applied-write-rejected.md) | An applied write was reported as rejected |
-| [audit-log-level](audit-log-level.md) | `--log-level warn` hid the audit lines of successful actions |
-| [audit-of-large-deletes](audit-of-large-deletes.md) | Large deletes were missing from the audit log |
-| [backup-interrupted-transfer](backup-interrupted-transfer.md) | A backup failed when its replica ended during the transfer |
-| [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
-| [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
-| [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
-| [tied-contenders](tied-contenders.md) | Two contenders of one transaction both held the lock |
-| [many-waiters-at-shutdown](many-waiters-at-shutdown.md) | A shutdown left the keys of thousands of waiters |
-| [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
-| [interrupted-wal-repair](interrupted-wal-repair.md) | A crash during a WAL repair discarded the damaged segments |
-| [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
-| [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
-| [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
-| [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
-| [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
-| [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
-| [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
-| [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
-| [large-reads-starve-writes](large-reads-starve-writes.md) | Large reads starved a proxy's writes |
-| [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
-| [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
-| [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
-| [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |
-| [large-reads-starve-streams](large-reads-starve-streams.md) | Large reads starved `Observe`, and left events less than their share |
-| [link-congestion](link-congestion.md) | Small calls on a full link cost direct clients their leases; which evidence proves a congestion |
-| [watch-events-delay-responses](watch-events-delay-responses.md) | Responses waited behind watch events on a narrow link |
-| [busy-client-throttled](busy-client-throttled.md) | The byte window throttled a busy client on an idle link |
-| [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
-| [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
-| [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
-| [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
-| [contender-index](contender-index.md) | `upgrade finalize` and `member remove` stalled a cluster with many leased keys |
-| [contender-status](contender-status.md) | A put changed who was in a lock's queue |
-| [cost-of-fixes](cost-of-fixes.md) | What the fixes after `0f4185e` cost |
-| [fault-record](fault-record.md) | A record of 30 minutes under faults |
+| [canceled-write](canceled-write.md) | A write committed after its client's deadline |
 | [data-loss-evidence](data-loss-evidence.md) | One start erased the evidence that a disk had lost data |
-| [deleted-guard](deleted-guard.md) | A try-lock was granted beside a holder |
-| [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
-| [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
-| [erased-under-live-leader](erased-under-live-leader.md) | A test that raced with the surviving leader |
-| [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
-| [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
-| [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
-| [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
-| [full-scale-reports](full-scale-reports.md) | Refusals and a slow start that smaller runs did not show |
-| [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
-| [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
-| [grpc-go-stream-memory](grpc-go-stream-memory.md) | With `--transport grpc-go`, streams without credentials killed a replica |
-| [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
-| [handshake-collapse](handshake-collapse.md) | JSON clients stayed in a cycle of timeouts and handshakes |
-| [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
-| [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
-| [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
-| [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
-| [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
-| [import-lagging-member](import-lagging-member.md) | `import` lacked a lease if a member of etcd was cut off |
-| [import-moved-contender](import-moved-contender.md) | `import` dropped a contender whose lease changed in etcd |
-| [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
-| [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
-| [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
+| [interrupted-wal-repair](interrupted-wal-repair.md) | A crash during a WAL repair discarded the damaged segments |
+| [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
 | [leader-zone-loop](leader-zone-loop.md) | A preferred member that could not win |
-| [log-repair-test](log-repair-test.md) | A test damaged a value that the WAL did not hold yet |
-| [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
-| [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
-| [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |
+| [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
+| [orphan-snapshot-files](orphan-snapshot-files.md) | Interrupted snapshot saves filled the disk |
+| [pause-with-short-timeout](pause-with-short-timeout.md) | A pause of all replicas caused an election |
+| [predecessor-disk](predecessor-disk.md) | A disk of the former cluster joined the new one |
+| [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
+| [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
+| [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
+| [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
+| [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
+| [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
+| [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
+| [split-vote-after-rejection](split-vote-after-rejection.md) | A voter that had rejected a PreVote split the next election |
+| [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
+| [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
+| [timed-out-write](timed-out-write.md) | A write that timed out committed later |
+| [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
+| [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
+| [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
+| [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
+
+### Bugs: requests and protocols
+
+| Entry | Bug |
+|---|---|
+| [applied-write-rejected](applied-write-rejected.md) | An applied write was reported as rejected |
+| [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
+| [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
+| [patroni-demotion](patroni-demotion.md) | One cut-off replica made Patroni demote its primary |
+| [point-read-in-parts](point-read-in-parts.md) | A point read that was sent in parts mixed two versions |
+| [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
+| [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
+
+### Bugs: locks and elections
+
+| Entry | Bug |
+|---|---|
+| [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [contender-status](contender-status.md) | A put changed who was in a lock's queue |
+| [deleted-guard](deleted-guard.md) | A try-lock was granted beside a holder |
+| [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
-| [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
-| [tcp-confirmation](tcp-confirmation.md) | A proxy confirms no write over TCP by PINGs |
-| [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
-| [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
-| [lock-without-watch](lock-without-watch.md) | A holder whose watch waits behind writes misses that its lock is broken |
-| [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
-| [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
-| [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
-| [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
+| [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
-| [release-at-exit](release-at-exit.md) | The job of a killed worker waited a whole TTL |
+| [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
 | [lock-watch-refusal](lock-watch-refusal.md) | A waiting `Lock` reported every refused watch as a missing permission |
 | [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
-| [password-proof](password-proof.md) | A restart ended the sessions of password users |
-| [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
-| [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
-| [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
-| [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
-| [mid-size-json-response](mid-size-json-response.md) | A small replica dropped JSON responses of 4 to 8 MiB |
+| [lock-without-watch](lock-without-watch.md) | A holder whose watch waits behind writes misses that its lock is broken |
+| [many-waiters-at-shutdown](many-waiters-at-shutdown.md) | A shutdown left the keys of thousands of waiters |
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
 | [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
-| [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
-| [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
-| [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |
-| [orphan-snapshot-files](orphan-snapshot-files.md) | Interrupted snapshot saves filled the disk |
-| [patroni-demotion](patroni-demotion.md) | One cut-off replica made Patroni demote its primary |
-| [pause-with-short-timeout](pause-with-short-timeout.md) | A pause of all replicas caused an election |
-| [peer-user-check](peer-user-check.md) | The user check of a plaintext peer port failed open |
-| [point-read-in-parts](point-read-in-parts.md) | A point read that was sent in parts mixed two versions |
-| [predecessor-disk](predecessor-disk.md) | A disk of the former cluster joined the new one |
-| [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
+| [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
+| [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
+| [signal-after-last-descendant](signal-after-last-descendant.md) | The guard signaled a reused group ID after its last descendant |
+| [stale-wait-marker](stale-wait-marker.md) | A repeated enqueue kept its earlier wait marker |
+| [tied-contenders](tied-contenders.md) | Two contenders of one transaction both held the lock |
+| [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
+| [try-lock-before-marker-deletion](try-lock-before-marker-deletion.md) | A lock was granted beside a try-lock that preceded its last write |
+| [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
+| [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
+
+### Bugs: watches
+
+| Entry | Bug |
+|---|---|
 | [progress-before-start-revision](progress-before-start-revision.md) | A progress request was dropped on a follower that was behind |
-| [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
-| [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
+| [silent-json-watchers](silent-json-watchers.md) | JSON watchers went silent |
+| [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
+| [watch-creation-order](watch-creation-order.md) | Locks watched each other's keys through etcd's grpc-proxy |
+| [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
+| [watch-limit-after-failover](watch-limit-after-failover.md) | A limit of watches was reported as changed permissions |
+| [watches-behind-grpc-proxy](watches-behind-grpc-proxy.md) | Watches behind etcd's grpc-proxy stopped without an error |
+
+### Bugs: proxies
+
+| Entry | Bug |
+|---|---|
+| [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
+| [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
+| [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
 | [proxy-earlier-replica-read](proxy-earlier-replica-read.md) | A large serializable read missed its own write on an earlier release |
 | [proxy-exit-delay](proxy-exit-delay.md) | Watchers delayed a proxy's exit by 5 s |
@@ -254,76 +304,131 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
 | [proxy-restart-order](proxy-restart-order.md) | A write of a proxy's former process followed the calls of the next |
-| [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
-| [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
-| [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
-| [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
-| [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
-| [revoked-proxy-connection](revoked-proxy-connection.md) | Revoking a proxy's replaced certificate failed its workers |
 | [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |
 | [proxy-silent-connection](proxy-silent-connection.md) | A silent data connection stalled a proxy for 15 s |
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
-| [proxy-speed](proxy-speed.md) | The speed of both proxy tiers, and the stalls of a one-core rack proxy |
-| [json-on-pollers](json-on-pollers.md) | Repeated JSON reads over HTTP/1.1, without `net/http` |
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
+| [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
+| [reads-without-quorum](reads-without-quorum.md) | A proxy refused serializable reads without a quorum |
+| [write-order](write-order.md) | A timed-out write overwrote a later one |
+
+### Bugs: overload and memory
+
+| Entry | Bug |
+|---|---|
+| [busy-client-throttled](busy-client-throttled.md) | The byte window throttled a busy client on an idle link |
+| [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
+| [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
+| [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
+| [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
+| [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
+| [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
+| [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
+| [grpc-go-stream-memory](grpc-go-stream-memory.md) | With `--transport grpc-go`, streams without credentials killed a replica |
+| [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
+| [handshake-collapse](handshake-collapse.md) | JSON clients stayed in a cycle of timeouts and handshakes |
+| [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
+| [large-reads-starve-streams](large-reads-starve-streams.md) | Large reads starved `Observe`, and left events less than their share |
+| [large-reads-starve-writes](large-reads-starve-writes.md) | Large reads starved a proxy's writes |
+| [link-congestion](link-congestion.md) | Small calls on a full link cost direct clients their leases; which evidence proves a congestion |
+| [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
+| [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
+| [mid-size-json-response](mid-size-json-response.md) | A small replica dropped JSON responses of 4 to 8 MiB |
+| [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
+| [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
+| [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
+| [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
+| [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
+| [restart-memory](restart-memory.md) | A start exceeded a memory limit of 128 MiB |
+| [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
+| [small-memory-limit](small-memory-limit.md) | A full replica with the most watches exceeded a limit of 128 MiB |
+| [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
+| [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
+| [watch-events-delay-responses](watch-events-delay-responses.md) | Responses waited behind watch events on a narrow link |
+
+### Bugs: security and auth
+
+| Entry | Bug |
+|---|---|
+| [audit-log-level](audit-log-level.md) | `--log-level warn` hid the audit lines of successful actions |
+| [audit-of-large-deletes](audit-of-large-deletes.md) | Large deletes were missing from the audit log |
+| [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
+| [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
+| [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
+| [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
+| [password-proof](password-proof.md) | A restart ended the sessions of password users |
+| [peer-user-check](peer-user-check.md) | The user check of a plaintext peer port failed open |
+| [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
+| [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |
+| [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
+| [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
+| [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
+| [revoked-proxy-connection](revoked-proxy-connection.md) | Revoking a proxy's replaced certificate failed its workers |
+| [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
+| [stale-credentials](stale-credentials.md) | A replica that was behind accepted revoked certificates and expired tokens |
+| [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
+| [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
+| [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
+
+### Bugs: client packages
+
+| Entry | Bug |
+|---|---|
+| [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
+| [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
+| [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
+| [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
+| [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
+| [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
+| [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
+| [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |
+| [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
+| [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
 | [python-stream-after-goaway](python-stream-after-goaway.md) | A rolling restart hung a Python stream for ever |
-| [python-test-ports](python-test-ports.md) | Two servers of a Python test could get the same port |
+| [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
-| [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
-| [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
-| [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
-| [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
-| [stale-wait-marker](stale-wait-marker.md) | A repeated enqueue kept its earlier wait marker |
-| [try-lock-before-marker-deletion](try-lock-before-marker-deletion.md) | A lock was granted beside a try-lock that preceded its last write |
-| [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
-| [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
-| [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
-| [reads-without-quorum](reads-without-quorum.md) | A proxy refused serializable reads without a quorum |
-| [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |
+| [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
+| [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
+
+### Bugs: operator commands and upgrades
+
+| Entry | Bug |
+|---|---|
+| [backup-interrupted-transfer](backup-interrupted-transfer.md) | A backup failed when its replica ended during the transfer |
+| [contender-index](contender-index.md) | `upgrade finalize` and `member remove` stalled a cluster with many leased keys |
+| [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
+| [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
+| [import-lagging-member](import-lagging-member.md) | `import` lacked a lease if a member of etcd was cut off |
+| [import-moved-contender](import-moved-contender.md) | `import` dropped a contender whose lease changed in etcd |
+| [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
+| [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
+| [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
+| [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
+| [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |
+| [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
-| [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
-| [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
-| [signal-after-last-descendant](signal-after-last-descendant.md) | The guard signaled a reused group ID after its last descendant |
-| [silent-json-watchers](silent-json-watchers.md) | JSON watchers went silent |
-| [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
-| [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
-| [split-vote-after-rejection](split-vote-after-rejection.md) | A voter that had rejected a PreVote split the next election |
-| [stale-credentials](stale-credentials.md) | A replica that was behind accepted revoked certificates and expired tokens |
-| [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
-| [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
-| [small-memory-limit](small-memory-limit.md) | A full replica with the most watches exceeded a limit of 128 MiB |
-| [restart-memory](restart-memory.md) | A start exceeded a memory limit of 128 MiB |
-| [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
-| [timed-out-write](timed-out-write.md) | A write that timed out committed later |
-| [canceled-write](canceled-write.md) | A write committed after its client's deadline |
-| [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
-| [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
-| [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
-| [watch-token-proof](watch-token-proof.md) | A proxy's change of upstream ended watches with an expired token |
-| [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
-| [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
-| [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
-| [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
 | [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
-| [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
-| [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
-| [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
-| [undo-under-quota](undo-under-quota.md) | `undo` stopped under a quota that both states fit |
 | [undo-past-database-quota](undo-past-database-quota.md) | `undo` could not take back the change that exceeded `--quota` |
-| [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
+| [undo-under-quota](undo-under-quota.md) | `undo` stopped under a quota that both states fit |
 | [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |
 | [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
-| [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
-| [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
-| [watch-creation-order](watch-creation-order.md) | Locks watched each other's keys through etcd's grpc-proxy |
-| [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
-| [watch-limit-after-failover](watch-limit-after-failover.md) | A limit of watches was reported as changed permissions |
-| [watches-behind-grpc-proxy](watches-behind-grpc-proxy.md) | Watches behind etcd's grpc-proxy stopped without an error |
-| [write-order](write-order.md) | A timed-out write overwrote a later one |
+
+### Bugs: tests and tools
+
+| Entry | Bug |
+|---|---|
+| [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
+| [erased-under-live-leader](erased-under-live-leader.md) | A test that raced with the surviving leader |
+| [full-scale-reports](full-scale-reports.md) | Refusals and a slow start that smaller runs did not show |
+| [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
+| [log-repair-test](log-repair-test.md) | A test damaged a value that the WAL did not hold yet |
+| [python-test-ports](python-test-ports.md) | Two servers of a Python test could get the same port |
+| [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
+| [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
