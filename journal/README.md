@@ -74,6 +74,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [coordination-transport](coordination-transport.md) | Carrying commands, grants and status details through proxies |
 | [coordination-throughput](coordination-throughput.md) | Where the CPU of a grant goes with 8,000 locks, in replicas and proxies |
 | [lock-handover](lock-handover.md) | The hops of one lock's handover, and five variants that gained nothing |
+| [watch-reuse](watch-reuse.md) | Keeping a lock's watch for its next contender, and the bound of a subscription per lease |
 | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
 | [release-at-exit](release-at-exit.md) | Passing on the locks of a killed worker before its TTL |
 

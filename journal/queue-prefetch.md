@@ -35,6 +35,30 @@ Without it, in a closed loop: 17.6 → 16.3, 17.3 → 16.2, 13.3 → 12.8 and 21
 In a profile with 60,000 waiting workers, the prefetch is 20% of apply, the store's puts 14% and its deletes 6%, the table of queues about 13%, the contender index 8% and allocation 6% (9 objects per job).
 No protobuf reflection was in it. These were not built, because the profile gives each 1 to 4%: a hash stored in each entry, the reuse of a lease's empty list of contenders, and a grant that skips the ready state.
 
+## IDs that start with the time
+
+On 32 quiet cores, the build with the prefetch kept apply busy for 88% of the time at 48,800 jobs a second, or 18 µs per job. Four more changes followed.
+The machine for `BenchmarkJob` (60,000 workers) was too noisy to time each, so the table has their shares of apply in one profile before and one after all of them. The job took 20.6 and 14.5 µs in those runs.
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| The packages' item IDs start with the time in ms, so new items are neighbors in the store's tree | `PrefetchWritePaths`, `insertTreeKey` | 15.0% | 10.6% |
+| An entry keeps its hash for its removal | `insertEntry`, `removeEntry` | 11.3% | 11.5% |
+| A search of a queue doubles its range from the head | `list.findIndex` | 2.9% | 3.1% |
+| A lease's emptied list of contenders is reused | Allocations per job | 9 | 8 |
+
+An unchanged share fell with the total, but only the first change stands out from the noise. A caller's own random IDs do not get it.
+
+| 32 cores, three runs | Before | After |
+|---|---|---|
+| 60,000 workers, 50,000 jobs/s offered, direct: jobs/s | 50,000, 50,300, 51,800 | 49,300, 50,800, 50,300 |
+| Claim p99, ms | 123, 477, 82 | 272, 89, 21 |
+| The same through three rack proxies: jobs/s; p99 | | 50,400, 51,600, 51,000; 53, 194, 40 |
+| 1,000,000 items, direct: jobs/s | 44,700 (one run, with the profiler) | 49,700, 58,400, 57,400 |
+
+The rate is reached, and **the p99 of 20 ms is missed.** Apply's capacity of about 57,000 is only 14% above the load, so a backlog takes seven times as long to drain as the stall that caused it.
+In one run, servers that sent workers only their grants ([the patch](experiments/grants-only-watch.patch)) had a p99 of 134 ms instead of 145, so the watches are not the cause.
+
 ## The barrier
 
 With 100,000 participants on one replica, apply took about 3.9 µs per arrival, which is most of a generation. Of that, 27% is the insertion of the arrival's key in the tree, 13% hash lookups,
@@ -42,3 +66,5 @@ With 100,000 participants on one replica, apply took about 3.9 µs per arrival, 
 
 The same prefetch for the arrival's key gained nothing beyond the noise, and is not kept. Microseconds per arrival, off → on, switched every 10 ms:
 3.5 → 3.8, 3.2 → 3.1, 3.3 → 3.3, 4.6 → 4.3, 4.0 → 4.1, 3.9 → 3.7, 3.9 → 3.9 and 4.6 → 3.9. An arrival also puts the tally. Avoiding that second put would change the barrier's keys, and was not tried.
+
+With unchanged code for arrivals, three later runs on 32 quiet cores had median generations of 274, 255 and 250 ms, against the target of 300. The 356 ms of [lock-benchmark](lock-benchmark.md) were from an earlier build.
