@@ -483,14 +483,14 @@ func (s *stream) sendResponse(flushQueue *rpc.FlushQueue, revision int64, respon
 }
 
 // sendParts continues a message with as much of data as the transport accepts, and returns that byte count.
-func (s *stream) sendParts(data []byte, followingBytes int) (sentBytes int) {
+func (s *stream) sendParts(flushQueue *rpc.FlushQueue, data []byte, followingBytes int) (sentBytes int) {
 	for sentBytes < len(data) {
 		part := data[sentBytes:]
 		if part = part[:min(len(part), s.transport.GetWritableBytes())]; len(part) == 0 {
 			break
 		}
 		sentBytes += len(part)
-		s.transport.SendPart(s.shard.flushQueue, len(data)-sentBytes+followingBytes, part)
+		s.transport.SendPart(flushQueue, len(data)-sentBytes+followingBytes, part)
 	}
 	s.shard.remainingCost -= 1 + sentBytes/bytesPerCostUnit
 	return sentBytes

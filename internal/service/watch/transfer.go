@@ -113,7 +113,7 @@ func (t *transfer) sendPage(page *Page) {
 	}
 	data := page.Events[min(t.skippedBytes, len(page.Events)):]
 	data = data[:min(len(data), response.byteCount)]
-	sentBytes := s.sendParts(data, response.byteCount-len(data))
+	sentBytes := s.sendParts(s.shard.flushQueue, data, response.byteCount-len(data))
 	t.skippedBytes, response.byteCount = t.skippedBytes+sentBytes, response.byteCount-sentBytes
 	owner := s.shard
 	if sentBytes < len(data) {

@@ -1,0 +1,43 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/wire"
+)
+
+func TestBusyShardDelaysOnlySmallUpdatesThatNoRequestAwaits(t *testing.T) {
+	h := newHarness(t, Options{})
+	feed := &fakeStream{harness: h}
+	feed.receiver = h.hub.AcceptFeed(nil, feed)
+	subscribeToKey := func(key string) {
+		feed.receiver.HandleMessage(nil, (&wire.FeedRequest{Kind: wire.FeedSubscribe, Key: key}).Append(nil))
+	}
+	subscribeToKey("a")
+	h.runUntilIdle()
+	owner := (*h.hub.shards.Load())[0]
+	for _, test := range []struct {
+		name          string
+		rate          int64
+		causeUpdate   func()
+		expectedDelay time.Duration
+	}{
+		{"small event", 10_000, func() { h.putKeys(nil, "a") }, maxFlushDelay},
+		{"large event", 10_000, func() { h.putKeys(make([]byte, maxDelayedBytes), "a") }, 0},
+		{"reply", 10_000, func() { subscribeToKey("b") }, 0},
+		{"light load", maxUnpacedRate, func() { h.putKeys(nil, "a") }, 0},
+	} {
+		h.runUntilIdle()
+		owner.pacer = roundPacer{windowStartTime: h.now, rate: test.rate, previousRate: test.rate}
+		feed.flushed = nil
+		startTime := h.now
+		test.causeUpdate()
+		for h.advanceTime(0); len(feed.flushed) == 0 && h.now-startTime < time.Second; {
+			h.advanceTime(time.Millisecond)
+		}
+		if delay := h.now - startTime; delay != test.expectedDelay {
+			t.Errorf("%s: the update was written after %v, expected %v", test.name, delay, test.expectedDelay)
+		}
+	}
+}
