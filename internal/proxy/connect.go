@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -30,6 +31,8 @@ const (
 	// maxBalancedAttempts bounds the connections that a load balancer may lead to another server than the control link's.
 	maxBalancedAttempts = 8
 )
+
+var errUpstreamNotNeeded = errors.New("the upstream is no longer needed")
 
 var probeMethod = rpc.NewMethod(wire.ProbeMethod)
 
@@ -73,13 +76,19 @@ func (u *upstreamLinks) releaseLinks(hasFailed bool) {
 	}
 }
 
-// connectLinks also returns the latency of the first probe.
-func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstreamLinks, time.Duration, error) {
+// connectLinks also returns the latency of the first probe. It opens the data links only if isNeeded accepts that probe.
+func (p *Proxy) connectLinks(
+	ctx context.Context, target route.Endpoint, isNeeded statusFilter,
+) (*upstreamLinks, time.Duration, error) {
 	control, latency, err := p.connectLink(ctx, target, 0)
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := p.presentHistory(ctx, control); err != nil {
+	err = p.presentHistory(ctx, control)
+	if err == nil && !isNeeded(control.status) {
+		err = errUpstreamNotNeeded
+	}
+	if err != nil {
 		control.releaseReference()
 		return nil, 0, err
 	}

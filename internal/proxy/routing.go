@@ -28,8 +28,8 @@ type routing struct {
 	// flushQueue is that of the running task.
 	flushQueue      *rpc.FlushQueue
 	linksByUpstream map[*route.Upstream]*upstreamLinks
-	// startConnection calls done on executor.
-	startConnection func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error))
+	// startConnection calls done on executor. It may first call isNeeded there, and then fails if that returns false.
+	startConnection func(target route.Endpoint, isNeeded statusFilter, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error))
 	// stepTime is that of the earliest pending timer.
 	stepTime        time.Duration
 	silenceBackoff  silenceBackoff
@@ -42,9 +42,11 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
 		Random: rand.New(rand.NewPCG(seed, 0)), ClusterID: p.options.ClusterID,
 	})
-	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
+	r.startConnection = func(
+		target route.Endpoint, isNeeded statusFilter, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error),
+	) {
 		go func() {
-			links, latency, err := p.connectLinks(ctx, target)
+			links, latency, err := p.connectLinks(ctx, target, r.adaptFilter(ctx, isNeeded))
 			if r.postInput(func(flushQueue *rpc.FlushQueue) { done(flushQueue, links, latency, err) }); err != nil {
 				return
 			}
@@ -57,6 +59,23 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 		}()
 	}
 	return r
+}
+
+// statusFilter judges an upstream by the status of its first probe.
+type statusFilter func(status *batchrpc.Status) bool
+
+// adaptFilter returns a filter for other goroutines, which waits until filter has run on the executor.
+func (r *routing) adaptFilter(ctx context.Context, filter statusFilter) statusFilter {
+	return func(status *batchrpc.Status) bool {
+		results := make(chan bool, 1)
+		r.postInput(func(*rpc.FlushQueue) { results <- filter(status) })
+		select {
+		case result := <-results:
+			return result
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.
@@ -189,7 +208,8 @@ func (p *Proxy) acquireBulkLink(pollerIndex int) *link {
 
 // Connect implements route.Network.
 func (r *routing) Connect(u *route.Upstream) {
-	r.startConnection(u.Endpoint, func(flushQueue *rpc.FlushQueue, links *upstreamLinks, latency time.Duration, err error) {
+	isNeeded := func(status *batchrpc.Status) bool { return r.router.HandleFirstStatus(u, status) }
+	r.startConnection(u.Endpoint, isNeeded, func(flushQueue *rpc.FlushQueue, links *upstreamLinks, latency time.Duration, err error) {
 		var status *batchrpc.Status
 		if err == nil {
 			r.linksByUpstream[u], status = links, links.control.status

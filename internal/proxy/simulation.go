@@ -30,7 +30,9 @@ type SimulatedConn interface {
 func (s *Simulation) StartProxy(router *rpc.Router, options Options) *Proxy {
 	p := newProxy(context.Background(), router, options, s.Executors, s.StartTime, s.DrawRandom)
 	r := p.routing
-	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
+	r.startConnection = func(
+		target route.Endpoint, _ statusFilter, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error),
+	) {
 		s.Connect(target.Address, func(conns []SimulatedConn, status *batchrpc.Status, latency time.Duration, err error) {
 			links := new(upstreamLinks)
 			r.postInput(func(flushQueue *rpc.FlushQueue) { done(flushQueue, links, latency, err) })

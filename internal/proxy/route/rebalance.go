@@ -73,6 +73,21 @@ func (r *Router) scheduleRebalancing() {
 	r.rebalanceTime = r.now + r.addJitter(interval)
 }
 
+// HandleFirstStatus may precede the HandleProbe of Network.Connect, once one connection is open. It removes a candidate that
+// has too much load, and then returns false. Most trials end so, and save both ends the handshakes of the other connections.
+func (r *Router) HandleFirstStatus(u *Upstream, status *batchrpc.Status) (isNeeded bool) {
+	if u != r.candidate || r.Active == nil || status.Header.ClusterID != r.ClusterID {
+		return true
+	}
+	u.zone = status.Zone
+	u.isZoneKnown = true
+	if r.isImprovement(&Upstream{endpointState: u.endpointState, Status: status}) {
+		return true
+	}
+	r.removeUpstream(u, false)
+	return false
+}
+
 func (r *Router) recordCandidateProbe(u *Upstream, latency time.Duration) {
 	if u != r.candidate {
 		return
