@@ -23,6 +23,7 @@ import (
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/topology"
 	"quorate/internal/launcher"
+	"quorate/internal/platform/eventloop"
 )
 
 const (
@@ -110,6 +111,9 @@ func splitWorkloads(arguments []string) (workloads [][]string, err error) {
 	return workloads, nil
 }
 
+// With minCoresToSpareOne, proxies and the generator leave the core that takes the disk's interrupts idle.
+const minCoresToSpareOne = 8
+
 func (c *comparison) assignCores() error {
 	allowed, err := local.GetAllowedCores()
 	if err != nil {
@@ -122,6 +126,10 @@ func (c *comparison) assignCores() error {
 	}
 	if len(clients) == 0 {
 		clients = free.ExcludeCores(servers)
+		if c.topology.Kind != topology.Direct && len(proxies) == 0 && len(clients) >= minCoresToSpareOne {
+			// The replicas' WAL syncs take much of that core from a proxy that runs there (journal/proxy-speed.md).
+			clients = clients.ExcludeCores(local.Cores{allowed[eventloop.FindDiskInterruptIndex(allowed)]})
+		}
 	}
 	if len(servers) == 0 {
 		fmt.Fprintf(c.progress, "only %d cores are free: the replicas share them with the generator\n", len(free))

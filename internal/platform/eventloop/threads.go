@@ -109,7 +109,7 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	// The division starts at a random core, so that replicas that share cores spread out.
 	start := rand.IntN(len(cores))
 	if options.OwnsCores {
-		start = findDiskInterruptIndex(cores) + 1
+		start = FindDiskInterruptIndex(cores) + 1
 	}
 	t.cores, t.nice = slices.Concat(cores[start:], cores[:start]), attributes.Nice
 	t.sharedCore, t.initialAffinity = noCore, set
@@ -151,9 +151,9 @@ func (t *Threads) releaseThreads() {
 	}
 }
 
-// findDiskInterruptIndex returns the index of the core that has completed the most disk requests, or 0 if that is unknown.
+// FindDiskInterruptIndex returns the index of the core that has completed the most disk requests, or 0 if that is unknown.
 // A disk with one queue interrupts a single core, of which several replicas' WAL syncs can take half.
-func findDiskInterruptIndex(cores []int) (busiestIndex int) {
+func FindDiskInterruptIndex(cores []int) (busiestIndex int) {
 	fileSystem, _ := procfs.NewDefaultFS()
 	counts, _ := fileSystem.Softirqs()
 	for index, core := range cores {
