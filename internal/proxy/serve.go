@@ -73,8 +73,9 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	defer config.Pollers.Close()
 	config.OutputBudget = newOutputBudget(memory.LimitHeap(memory.ReadLimitBytes() * heapLimitPercent / 100))
-	if config.CoreCount > 1 {
-		// A cycle marks every watch, and competes with the pollers meanwhile. A host proxy has few, and keeps a small heap.
+	if config.CoreCount > 1 || tlsConfig != nil {
+		// A cycle marks every watch and connection, and competes with the pollers meanwhile.
+		// A host proxy, which has one core and listens without TLS, has few of both, and keeps a small heap.
 		go memory.TuneCollector(ctx)
 	}
 	// The upstream connection outlives ctx, because draining calls need it.
