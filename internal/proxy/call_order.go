@@ -217,6 +217,14 @@ func (o *callOrder) scheduleTickLocked(flushQueue *rpc.FlushQueue) {
 	}
 }
 
+// CancelIfObsolete implements reactor.CancelableTask. Most changes are confirmed long before their first tick.
+func (o *callOrder) CancelIfObsolete() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.hasTick = o.hasChangesLocked()
+	return !o.hasTick
+}
+
 // RunFlush is a tick.
 func (o *callOrder) RunFlush(flushQueue *rpc.FlushQueue) {
 	o.mutex.Lock()

@@ -175,14 +175,25 @@ func newEpollWaiter(epoll Epoll) (*epollWaiter, error) {
 // The goroutine parks after every call, even if e has further events.
 func (e Epoll) RunInScheduler(runIteration func() (wakeTime time.Duration, isDone bool)) {
 	w, err := newEpollWaiter(e)
-	if err == nil {
-		defer w.closeDescriptors()
-		err = w.rawConn.Read(func(uintptr) bool {
-			wakeTime, isDone := runIteration()
-			w.armTimer(wakeTime)
-			return isDone
-		})
+	for ; err != nil; w, err = newEpollWaiter(e) {
+		// The process is out of descriptors.
+		if _, isDone := runIteration(); isDone {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
+	defer w.closeDescriptors()
+	var previousWakeTime time.Duration
+	err = w.rawConn.Read(func(uintptr) bool {
+		wakeTime, isDone := runIteration()
+		if wakeTime > previousWakeTime {
+			// Postponing the timer costs less than a needless wake-up.
+			w.armedTime = 0
+		}
+		previousWakeTime = wakeTime
+		w.armTimer(wakeTime)
+		return isDone
+	})
 	if err != nil {
 		panic(fmt.Sprintf("wait for epoll descriptor: %v", err))
 	}

@@ -90,13 +90,32 @@ func (c *Channel) scheduleLatenessCheckLocked(flushQueue *rpc.FlushQueue) {
 	if next := s.findRequestLocked(s.firstID); next != nil && s.uncheckedID <= s.firstID {
 		c.checkTime = max(c.checkTime, max(next.sendTime, c.resumeTime)+c.lateThreshold)
 	}
-	if c.isCheckScheduled = s.unansweredCount > 0 || (c.standbyStream != nil && c.standbyStream.unansweredCount > 0); c.isCheckScheduled {
+	c.isCheckScheduled = c.hasUnansweredRequestsLocked()
+	if c.isCheckScheduled {
 		flushQueue.GetExecutor().PostAt(c.checkTime, (*latenessCheck)(c))
 	}
 }
 
 // latenessCheck is a Channel as the task of its timer.
 type latenessCheck Channel
+
+// CancelIfObsolete implements reactor.CancelableTask. Most requests of a host proxy are answered long before the next one starts.
+func (check *latenessCheck) CancelIfObsolete() bool {
+	c := (*Channel)(check)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasUnansweredRequestsLocked() {
+		return false
+	}
+	c.isCheckScheduled = false
+	c.statistics.OldestAge = 0
+	c.statistics.IsStalled = false
+	return true
+}
+
+func (c *Channel) hasUnansweredRequestsLocked() bool {
+	return (c.current != nil && c.current.unansweredCount > 0) || (c.standbyStream != nil && c.standbyStream.unansweredCount > 0)
+}
 
 func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 	c, now := (*Channel)(check), flushQueue.GetPollTime()

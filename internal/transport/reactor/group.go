@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,29 +71,6 @@ func (g *Group) Close() {
 	for _, poller := range g.pollers {
 		poller.Close()
 	}
-}
-
-// runInScheduler waits for the epoll descriptor in the Go runtime's network poller, after every
-// iteration. A waiting poller therefore holds no processor, and a saturated one alternates
-// with all other goroutines, including those that wait for their own sockets.
-func (g *Group) runInScheduler(p *Poller) {
-	var flushQueue FlushQueue
-	p.epoll.RunInScheduler(func() (wakeTime time.Duration, isDone bool) {
-		hasMoreWork := p.handleEvents(&flushQueue, p.epoll.Wait(p.events[:], 0))
-		for p.updateDeferral() && !g.isClosing.Load() {
-			// The wait holds what may be the only processor.
-			runtime.Gosched()
-			var timeout time.Duration
-			if p.prepareWait(hasMoreWork) {
-				timeout = p.limitTimeout(NoDeadline)
-			}
-			hasMoreWork = p.handleEvents(&flushQueue, p.waitDuringDeferral(timeout))
-		}
-		if !p.prepareWait(hasMoreWork) {
-			p.epoll.Interrupt()
-		}
-		return p.getNextTimerTime(), g.isClosing.Load()
-	})
 }
 
 const (

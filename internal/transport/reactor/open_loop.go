@@ -3,7 +3,7 @@ package reactor
 import "time"
 
 // A closed-loop client sends its next request as soon as it has a response, so any added latency lowers its throughput.
-// The load is open-loop if over 60% of the input arrives at least minThinkTime after the last output of its socket.
+// The load is open-loop if over 60% of the clients' input arrives at least minThinkTime after the last output of its socket.
 const (
 	minThinkTime                     = 1500 * time.Microsecond
 	openLoopWeight, closedLoopWeight = 2, 3

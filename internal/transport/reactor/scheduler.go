@@ -147,7 +147,9 @@ func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 
 func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
-	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
+	if !slot.socket.HasReadPriority {
+		p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
+	}
 	p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 	slot.drainTime, slot.quantumTime = 0, p.now
 	for remainingEvents = slot.readyEvents; ; {

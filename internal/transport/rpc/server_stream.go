@@ -143,5 +143,8 @@ func (s *stream) GetRemoteHost() string { return s.connection.remoteHost }
 func (s *stream) GetRemoteAddress() net.Addr { return s.connection.remoteAddress }
 
 func (s *stream) GetRemainingTime() (time.Duration, bool) {
-	return s.deadline - clock.ReadMonotonic(), s.deadline != reactor.NoDeadline
+	if s.deadline == reactor.NoDeadline {
+		return reactor.NoDeadline, false
+	}
+	return s.deadline - clock.ReadMonotonic(), true
 }
