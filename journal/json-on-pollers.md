@@ -26,7 +26,9 @@ So JSON writes, and connections that mix them with reads, cost what they did.
 | `d507a100` | 9,600, 13,600, 11,800 | 105, 74, 85 |
 | New | 17,900, 18,200, **5,300** | 50, 49, 186 |
 
-In three further pairs under more contention, two runs of the former build and one of the new were as slow as that third one. Their proxies had up to 265 MiB instead of 110, so the probable cause is handshakes:
+On a quiet machine with 32 cores, after a warm-up of 3 s, two runs had 37,300 and 42,100 gets a second, at 27 and 24 µs. One run of the former build had 13,600 at 75 µs, after a warm-up of 1 s.
+
+In three further pairs on four cores, under more contention, two runs of the former build and one of the new were as slow as that third one. Their proxies had up to 265 MiB instead of 110, so the probable cause is handshakes:
 Go's client dials for every request that finds no idle connection, and the workload starts 1,000 clients at once.
 
 The kernel has 44% of the new profile, decoding the request 9% and encoding the response 7%.

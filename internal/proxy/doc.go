@@ -24,7 +24,8 @@
 // 257th open RangeStream or Snapshot. A proxy's output budget is a tenth of its heap limit, and at most 512 MiB. That
 // limit is 80% of the machine's or the cgroup's memory, or GOMEMLIMIT. Incomplete requests, waiting reads and waiting
 // writes may each take as much as the budget, so hundreds of concurrent 1 MiB writes can take a proxy to its heap
-// limit, or to about 2 GiB. Give it at least 256 MiB.
+// limit, or to about 2 GiB. Give it at least 256 MiB. With several cores or a TLS listener, it keeps up to
+// 256 MiB of garbage within that limit.
 //
 // # Writes
 //

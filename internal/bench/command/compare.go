@@ -79,7 +79,8 @@ func newCompareCommand(name, description string, defaultSystems ...string) *cobr
 	flags.IntVar(&c.cluster.ReplicaCount, "replicas", 5, "replicas in each cluster")
 	flags.IntVar(&c.repeatCount, "repeats", 1, "alternating runs of each system, each with a new seed")
 	flags.Var(&c.cluster.ServerCores, "server-cores", "cores that the replicas divide, such as 0-14 (default the first 3 per replica)")
-	flags.Var(&c.generatorCores, "client-cores", "cores of the generator (default the rest)")
+	flags.Var(&c.generatorCores, "client-cores",
+		"cores of the generator (default the rest; with proxies on them, not the one with the disk's interrupts)")
 	flags.IntVar(&c.processCount, "processes", 1, "generator processes, which divide the client cores")
 	flags.BoolVar(&c.cluster.UseTLS, "tls", false, "use mutual TLS on every port (default true with --topology)")
 	c.topologyFlags = newTopologyFlags(&c.topology)
@@ -127,7 +128,7 @@ func (c *comparison) assignCores() error {
 	if len(clients) == 0 {
 		clients = free.ExcludeCores(servers)
 		if c.topology.Kind != topology.Direct && len(proxies) == 0 && len(clients) >= minCoresToSpareOne {
-			// The replicas' WAL syncs take much of that core from a proxy that runs there (journal/proxy-speed.md).
+			// The replicas' WAL syncs take much of that core from a proxy that runs there (journal/one-core-rack.md).
 			clients = clients.ExcludeCores(local.Cores{allowed[eventloop.FindDiskInterruptIndex(allowed)]})
 		}
 	}

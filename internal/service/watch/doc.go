@@ -97,7 +97,7 @@
 //
 // # Delay
 //
-// Under light load an event is sent at once. A busy process collects events to send them together: for up to about 20
+// Under light load an event is sent at once. A busy process collects events to send them together: for up to about 25
 // ms, or 60 ms under broadcast load. A saturated one serves requests first, which can add 200 ms. A lock's grant or
 // mark is not collected: it is sent at once to the watches of exactly that key, with the earlier events of their
 // streams. The events of a large delete wait for its completion. Other watches do not. On a link that the events

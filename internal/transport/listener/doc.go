@@ -6,7 +6,7 @@
 //   - TLS whose ALPN list has h2 but not http/1.1, as gRPC clients send: gRPC.
 //   - TLS that offers both, as curl and some load balancers do: gRPC and plain requests over HTTP/2, with the same
 //     limits.
-//   - Everything else: HTTP/1.1.
+//   - Everything else: HTTP/1.1. A connection that repeats one read is served by a poller; see ReadRoute.
 //
 // A request that RFC 9113 §8 calls malformed, such as one with two :path headers or a `connection` header, is refused
 // and not executed. Requests may be compressed with gzip. Responses are not compressed, and carry no custom metadata.

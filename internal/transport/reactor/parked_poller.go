@@ -23,7 +23,7 @@ const (
 // with all other goroutines, including those that wait for their own sockets.
 //
 // While it is busy with open-loop clients it is paced: it reads them once per clientPollInterval, so that their requests
-// share a wake-up and a packet to the upstream. It still reads the upstream's responses at once (journal/proxy-speed.md).
+// share a wake-up and a packet to the upstream. It still reads the upstream's responses at once (journal/one-core-rack.md).
 type parkedPoller struct {
 	*Poller
 	group      *Group
