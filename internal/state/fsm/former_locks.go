@@ -31,11 +31,13 @@ func (o Origin) addAncestors(clusterIDs ...uint64) *Origin {
 // FindMaxHolderTTL returns the longest TTL of a lease that was renewed or held a contender.
 // In etcd and before VersionCoordination no renewal left a record, so every lease counts.
 func (m *Machine) FindMaxHolderTTL() time.Duration {
+	var maxLeaseSeconds int64
+	for target := range m.leases.VisitLeases {
+		maxLeaseSeconds = max(maxLeaseSeconds, target.TTLSeconds)
+	}
 	maxSeconds := m.maxHolderTTLSeconds
-	if m.isImported || m.GetVersion() < VersionCoordination {
-		for target := range m.leases.VisitLeases {
-			maxSeconds = max(maxSeconds, target.TTLSeconds)
-		}
+	if m.isImported || m.GetVersion() < VersionCoordination || maxLeaseSeconds <= maxSeconds {
+		return time.Duration(max(maxSeconds, maxLeaseSeconds)) * time.Second
 	}
 	// A contender can be older than VersionCoordination.
 	for _, stored := range m.listLeasedKeysAndContenders() {
