@@ -20,8 +20,9 @@ Each transfer is charged to its own client in full. A charge to the evaluating c
 **A group transfers 64 MiB at a time.** A cheap evaluation does not help if the link or the clients' cores are the bottleneck. A transfer leaves that window after a second, so slow readers
 delay only callers of the same range. A window for all reads was rejected, because 64 stalled clients would then delay every list.
 
-**The first proxy merges identical lists** (`proxy/merged_lists.go`). While one is unanswered, the others wait, and the newest then goes upstream for all.
-They are unsent, have equal credentials and metadata, and have finished waiting for writes. After any failure each is sent by itself.
+**The first proxy merges identical lists** (`proxy/merged_lists.go`). While one is unanswered, the others wait. Those that wait when it is sent receive its response.
+They are unsent, have equal credentials and metadata, and have finished waiting for writes.
+After a failure they wait again, and the newest goes upstream for all. At first each was then sent by itself, so one refusal caused twenty lists.
 The response goes to a sixteenth of them at a time.
 
 ## Measurements

@@ -149,7 +149,10 @@
 //   - A rack proxy is cut off from the replicas: Its hosts repeat late reads on their standby at once, and renewals
 //     after 0.5 s. They move within about 2 s.
 //   - The upstream is much slower than the standby: Reads use the standby at once. The proxy moves within a second or
-//     two, or later if it has thousands of watched ranges.
+//     two.
+//   - The proxy has over 1,250 subscriptions, each a range and a token: Its watches do not move with its reads. They
+//     leave a frozen upstream after about 0.4 s plus 32 µs per subscription, and one that is slow, leads or is in
+//     another zone after about 10 s.
 //   - A link loses packets: A loss costs about 20 ms from Linux 6.15 on. With an older kernel it can cost 200 ms, until
 //     the proxy has moved.
 //   - All upstreams are slow, or the proxy itself is paused: It stays.
