@@ -93,7 +93,7 @@ test-race-state:
 test-race-servers: bin/etcd bin/etcdctl
 	go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' $(filter-out $(STATE_PACKAGES),$(filter quorate/internal/%,$(QUICK_PACKAGES)))
 	printf './test/%s\n' e2e proxy clients unique | xargs -n 1 go test $(PROCESS_RACE_FLAGS)
-	go test $(PROCESS_RACE_FLAGS) -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
+	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 # With the newest grpcio and protobuf, and with the oldest supported ones, which are Debian's.
 test-python: test-python-newest test-python-oldest

@@ -41,7 +41,7 @@ Tests that keep a leader or a lease across their steps still assume that no proc
 `make test` ran it beside 40 tests of four other packages. It and `TestBurstOfDistantClientsDelaysNoOther` now run by themselves.
 
 `TestFleetScenariosPass/mass-expiry` has leases of 3 s. With the race detector it passed 16 of 16 runs with a core for each, and failed 1 of 8 when four processes ran all scenarios on two cores,
-with the generator 8 s late. The race run of internal/bench now has the same limit on parallel tests as the other packages that start clusters.
+with the generator 8 s late. Nothing was changed: with three tests at a time, the race run of internal/bench had not ended after 300 s, against 25 s with 32.
 
 ## The duration of CI
 
