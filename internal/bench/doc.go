@@ -146,17 +146,19 @@
 // `compare` and run-local start a fresh cluster for each system and repeat, run the workloads, and print a table of
 // medians and ranges. They differ only in their default systems.
 //
-//		bin/quorate-bench compare --repeats 3 --server-cores 0-14 --client-cores 15-26 --output-dir results \
-//		  --system quorate=bin/quorate --system 'lease=bin/quorate --read-mode lease' --system etcd=bin/etcd \
-//		  -- fleet --scale 0.1 + put --value-size 16 + get --hot-keys
+//	bin/quorate-bench compare --repeats 3 --server-cores 0-14 --client-cores 15-26 --output-dir results \
+//	  --system quorate=bin/quorate --system 'lease=bin/quorate --read-mode lease' --system etcd=bin/etcd \
+//	  -- fleet --scale 0.1 + put --value-size 16 + get --hot-keys
 //
-//	  - `--system 'NAME=PATH FLAG...'`: A Quorate or etcd binary with extra flags. {name} in a flag is the replica's
-//	    name.
-//	  - --replicas, --server-cores: The replicas divide these cores evenly. The default is the first 3 per replica, if
-//	    any are left over.
-//	  - --client-cores, --processes: The generator processes divide these cores. The default is the rest.
-//	  - --topology: Without it, the default is plaintext and direct, and --tls, --auth and --proxies each add their part.
-//	  - --data-dir, --output-dir: The disk under test, and where results, logs and profiles are kept.
+// These flags set up the clusters:
+//
+//   - `--system 'NAME=PATH FLAG...'`: A Quorate or etcd binary with extra flags. {name} in a flag is the replica's
+//     name.
+//   - --replicas, --server-cores: The replicas divide these cores evenly. The default is the first 3 per replica, if
+//     any are left over.
+//   - --client-cores, --processes: The generator processes divide these cores. The default is the rest.
+//   - --topology: Without it, the default is plaintext and direct, and --tls, --auth and --proxies each add their part.
+//   - --data-dir, --output-dir: The disk under test, and where results, logs and profiles are kept.
 //
 // Workloads separated by + run in order on the same cluster. etcd gets a 16 GiB quota, five minutes of history and
 // `--log-level error`; its other settings are the defaults.

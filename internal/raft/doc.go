@@ -128,14 +128,16 @@
 // starts from fourteen idle clusters of two to five nodes, in both read modes. Two have grown from one or two voters,
 // and three have spares. In four, a member runs on two machines, and each step reaches either one.
 //
-//		go test ./internal/raft -run Exhaustive -v                              # 1 to 3 steps; part of make test
-//		go test ./internal/raft -run Exhaustive -v -search-depth 3 -timeout 0   # 2 to 4 steps; several CPU-minutes
+//	go test ./internal/raft -run Exhaustive -v                              # 1 to 3 steps; part of make test
+//	go test ./internal/raft -run Exhaustive -v -search-depth 3 -timeout 0   # 2 to 4 steps; several CPU-minutes
 //
-//	  - A campaign, heartbeat, suspicion of the leader, write, transfer, promotion, removal or replacement by a spare:
-//	    Every subset of connected nodes; the loss of all messages after any exchange; a leader's slow disk; an idle
-//	    period before a campaign or a suspicion.
-//	  - A restart: With the witness, after a reboot, after a power loss on all nodes, with an empty disk, or with an old
-//	    one.
+// A step is one of these, in each of its variants:
+//
+//   - A campaign, heartbeat, suspicion of the leader, write, transfer, promotion, removal or replacement by a spare:
+//     Every subset of connected nodes; the loss of all messages after any exchange; a leader's slow disk; an idle
+//     period before a campaign or a suspicion.
+//   - A restart: With the witness, after a reboot, after a power loss on all nodes, with an empty disk, or with an old
+//     one.
 //
 // Each state must have one leader per term, one entry per committed index, no stale read, and no leader that counts a
 // replaced process. From each state before the last step, any majority with witnesses must commit again after a
