@@ -2,12 +2,15 @@ package layout
 
 import (
 	"crypto/rand"
+	"encoding/base32"
 	"encoding/binary"
-	"encoding/hex"
 	"time"
 )
 
-// GenerateItemID returns a unique ID for an item of a work queue: the time in milliseconds and 80 random bits, in hex.
+// itemIDEncoding keeps the order of its inputs.
+var itemIDEncoding = base32.HexEncoding.WithPadding(base32.NoPadding)
+
+// GenerateItemID returns a unique ID for an item of a work queue: the time in milliseconds and 80 random bits.
 // The time only makes recent items neighbors in the store's tree, which saves apply its cache misses.
 func GenerateItemID() string {
 	const timeBytes = 6
@@ -15,5 +18,5 @@ func GenerateItemID() string {
 	//nolint:forbidigo // A wrong clock affects only the locality.
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<(64-8*timeBytes))
 	_, _ = rand.Read(id[timeBytes:]) // It never fails.
-	return hex.EncodeToString(id[:])
+	return itemIDEncoding.EncodeToString(id[:])
 }
