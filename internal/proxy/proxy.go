@@ -110,11 +110,11 @@ type Proxy struct {
 	// isDraining is set while a terminating proxy moves its clients to other proxies.
 	isDraining atomic.Bool
 
-	dedicatedCalls, renewalCalls  callLimit
-	separateCalls, relays         *streamSlots
-	largeReads                    largeReadPredictor
-	load                          batchrpc.LoadMeter
-	connectionCount, refusalCount atomic.Uint64
+	dedicatedCalls, renewalCalls      callLimit
+	separateCalls, smallCalls, relays *streamSlots
+	largeReads                        largeReadPredictor
+	load                              batchrpc.LoadMeter
+	connectionCount, refusalCount     atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
@@ -134,6 +134,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
 	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
+	p.smallCalls = newStreamSlots(maxSmallCalls, maxSmallCallsPerWorker)
 	p.staleReads.proxy = p
 	p.staleReads.slots = make(chan struct{}, maxStaleReads)
 	p.initializeState()

@@ -16,8 +16,10 @@ import (
 const (
 	// separateCallBytes is the memory of a separate call whose client does not read.
 	separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
-	// tokenRenewalBytes replaces it for wire.RenewTokenMethod, which each waiting Lock calls, and whose response is a duration.
-	tokenRenewalBytes = 4 << 10
+	// smallCallBytes replaces it for a call whose response is a few numbers. Such calls have slots of their own, so that
+	// they wait for no scan, and a long round trip does not limit them to maxSeparateCallsPerWorker.
+	smallCallBytes                        = 4 << 10
+	maxSmallCalls, maxSmallCallsPerWorker = 2048, 256
 	// maxSeparateCallsPerWorker leaves slots for the other workers of its host. Further calls wait.
 	maxSeparateCallsPerWorker = 48
 )
@@ -26,9 +28,10 @@ const (
 type separateCall struct {
 	*forwardedCall
 	// clientPath outlives the client's call.
-	clientPath  budget.ClientPath
-	hasMemory   bool
-	attemptTime time.Duration
+	clientPath       budget.ClientPath
+	hasMemory        bool
+	hasSmallResponse bool
+	attemptTime      time.Duration
 	// changeMethod is the call's own method while changeProbeMethod replaces it.
 	changeMethod *method
 	// listKey is set while identical lists wait for this one in the listMerger. mergedCalls receive its response.
@@ -46,13 +49,29 @@ func (c *forwardedCall) sendSeparately(flushQueue *rpc.FlushQueue) {
 	if c.returnCredit(flushQueue); c.dedicatedCost == 0 && !c.reserveDedicatedCall(flushQueue) {
 		return
 	}
-	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
+	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client), hasSmallResponse: c.expectsSmallResponse()}
 	if c.stream = separate; !c.isInChangeQueue {
 		c.NotifyAbandoned(separate)
 	} else if !c.method.isRepeatable {
 		separate.changeMethod, c.method = c.method, changeProbeMethod
 	}
-	c.proxy.separateCalls.requestSlot(flushQueue, separate.clientPath, c)
+	separate.getSlots().requestSlot(flushQueue, separate.clientPath, c)
+}
+
+// expectsSmallResponse reports whether the request alone bounds the response to smallCallBytes.
+func (c *forwardedCall) expectsSmallResponse() bool {
+	if c.method.path == pb.Lease_LeaseTimeToLive_FullMethodName {
+		includesKeys, err := wire.DecodeInt(c.request, wire.TimeToLiveKeysField)
+		return err == nil && includesKeys == 0
+	}
+	return c.method.path == wire.RenewTokenMethod
+}
+
+func (c *separateCall) getSlots() *streamSlots {
+	if c.hasSmallResponse {
+		return c.proxy.smallCalls
+	}
+	return c.proxy.separateCalls
 }
 
 // Cancel implements rpc.Canceler.
@@ -64,8 +83,8 @@ func (c *separateCall) Cancel() {
 }
 
 func (c *separateCall) getReservedBytes() int {
-	if c.method.path == wire.RenewTokenMethod {
-		return tokenRenewalBytes
+	if c.hasSmallResponse {
+		return smallCallBytes
 	}
 	return separateCallBytes
 }
@@ -154,5 +173,5 @@ func (c *separateCall) releaseStream(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory {
 		c.proxy.options.OutputBudget.Release(c.getReservedBytes())
 	}
-	c.proxy.separateCalls.releaseSlot(flushQueue, c.clientPath)
+	c.getSlots().releaseSlot(flushQueue, c.clientPath)
 }

@@ -46,3 +46,26 @@ func TestScansDelayNoLargeReadOfLightClient(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseQueryWaitsForNoScanOfItsWorker(t *testing.T) {
+	t.Parallel()
+	const scanCount = 100
+	w := newWorld(t, 0)
+	for _, r := range w.cluster.replicas {
+		// A scan never ends.
+		r.process.router.HandleUnary(pb.KV_Range_FullMethodName, func(*rpc.FlushQueue, rpc.Call, []byte) {})
+	}
+	k := w.hosts[0].workers[0]
+	k.tryConnect()
+	for range scanCount {
+		request := &pb.RangeRequest{Key: make([]byte, 17<<10), RangeEnd: []byte("scan")}
+		k.startCall(&call{kind: "range"}, rpc.NewMethod(pb.KV_Range_FullMethodName), request, 0)
+	}
+	w.advanceTime(time.Second)
+	method := rpc.NewMethod(pb.Lease_LeaseTimeToLive_FullMethodName)
+	query := k.startCall(&call{kind: "lease query"}, method, &pb.LeaseTimeToLiveRequest{ID: 1}, 0)
+	w.advanceTime(100 * time.Millisecond)
+	if !query.hasEnded || query.err != nil {
+		t.Errorf("%v has ended: %t, with %v, expected a response", query, query.hasEnded, query.err)
+	}
+}
