@@ -214,6 +214,7 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 	}
 	c.expireReads(now)
 	c.logSlowness()
+	c.speculation.baseRoundTripTime.Store(int64(c.node.GetDelayStatus().BaseRoundTripTime))
 	c.node.SetUpgrading(c.isUpgrading())
 	c.proposer.failTimedOut(c.node, c.config.Transport, now)
 	c.enqueueApplyTask(applyTask{})

@@ -3,6 +3,7 @@ package replica
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/raft"
 )
@@ -12,6 +13,8 @@ type speculationState struct {
 	report      atomic.Pointer[raft.TermReport]
 	quorum      atomic.Pointer[raft.ReadQuorum]
 	commitIndex atomic.Uint64
+	// baseRoundTripTime is that of the latest housekeeping.
+	baseRoundTripTime atomic.Int64
 
 	mutex sync.Mutex
 	// pending waits for the apply stage. Its indexes never decrease.
@@ -35,6 +38,11 @@ func (c *consensusStage) publishSpeculation() {
 	if quorum != previous {
 		s.quorum.Store(quorum)
 	}
+}
+
+// GetBaseRoundTripTime returns raft.DelayStatus.BaseRoundTripTime, which a speculative read saves. It takes no lock.
+func (r *Replica) GetBaseRoundTripTime() time.Duration {
+	return time.Duration(r.speculation.baseRoundTripTime.Load())
 }
 
 // GetTermReport returns the answer to a term query that arrived before the call.

@@ -61,7 +61,7 @@ func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 	if leaderID == raft.MemberID(b.Node.MemberID) && !b.Node.Replica.UsesLeaderLease() {
 		response.ReadCapacity = int64(b.Node.Options.CoreCount) * readCapacityPerCore
 		response.RequiredVoterCount = membership.GetQuorumSize() - 1
-		response.PeerRoundTrip = b.Node.Replica.GetStatus().BaseRoundTripTime
+		response.PeerRoundTrip = b.Node.Replica.GetBaseRoundTripTime()
 	}
 	for _, member := range membership {
 		if address := netaddr.StripScheme(member.ClientAddress); address != "" {

@@ -175,7 +175,6 @@ func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte
 	decodeErr := s.decodeResponses(message)
 	c.mutex.Lock()
 	accepted := s.acceptResponsesLocked(flushQueue, s.holdUnconfirmedLocked(flushQueue, s.answered), decodeErr)
-	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
 	c.mutex.Unlock()
 	deliverResponses(flushQueue, c.distributeResponses(flushQueue, accepted))
 	s.decoder.dictionary.releaseBodies()
@@ -194,6 +193,10 @@ func (s *channelStream) acceptResponsesLocked(
 		s.sendMessageLocked(flushQueue)
 	default:
 		s.publishIntervalLocked()
+	}
+	if c := s.channel; len(answered) > 0 {
+		s.responseTime = flushQueue.GetPollTime()
+		c.statistics.IsStalled = c.statistics.IsStalled && s != c.current
 	}
 	return slices.DeleteFunc(answered, func(answer answeredExchange) bool { return answer.exchange == nil })
 }

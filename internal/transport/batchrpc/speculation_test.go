@@ -139,6 +139,19 @@ func TestSpeculativeReadMovesToNextUpstreamWhileItIsHeld(t *testing.T) {
 	}
 }
 
+func TestHeldSpeculativeResponsesCountAsStall(t *testing.T) {
+	const lateThreshold = 10 * time.Millisecond
+	f := newSpeculationFixture(t)
+	f.SetStandby(f.flushQueue, nil, lateThreshold)
+	for range 8 {
+		f.exchangeRead(true)
+		f.advanceClock(lateThreshold / 4)
+	}
+	if !f.GetStatistics().IsStalled {
+		t.Errorf("IsStalled is false after %v without a confirmed response", 2*lateThreshold)
+	}
+}
+
 func TestSpeculativeQuorumThatTooFewCouldConfirmIsMalformed(t *testing.T) {
 	for name, quorum := range map[string]*raft.ReadQuorum{
 		"no term":        {Voters: []raft.Incarnation{{2}}, RequiredCount: 1},

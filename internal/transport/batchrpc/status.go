@@ -143,7 +143,11 @@ func DecodeStatus(message []byte) (*Status, error) {
 	return s, reader.GetError()
 }
 
+// encodeSpeculation returns nil for a proxy, whose Status starts as a copy of its upstream's.
 func (s *Status) encodeSpeculation() []byte {
+	if s.Tier != ReplicaTier {
+		return nil
+	}
 	message := wire.AppendBool(nil, speculationVoterField, s.IsVoter)
 	message = wire.AppendInt(message, speculationCapacityField, s.ReadCapacity)
 	message = wire.AppendInt(message, speculationVoterCountField, int64(s.RequiredVoterCount))
