@@ -71,6 +71,30 @@ They are in `TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`. Its forme
 Seed 1723 fails for another reason (`TestKnownIssueSaturatedRackProxiesLoseLargeWriteResponse`). The fetch of a put's response failed with a saturated rack proxy, and by then later outcomes had displaced that of the put.
 The error says that the put was applied. The limit is documented, but the checker [no longer allows for it](proxy-simulation.md#the-remaining-late-calls). No seed of 0.4's 3,000 shows it.
 
+### Which limit makes them late
+
+Rare seeds cannot compare variants, so a scenario made the conditions certain: one worker sends two bursts of 2,000 reads just after its host's path has changed.
+Each variant ran 15 seeds. The cells have the median of each seed's worst latency, and the share of all calls that failed.
+
+| Variant | Round trip rises to 100 ms | The same, half of the values large | 3% loss | The same, half of the values large |
+|---|---|---|---|---|
+| Before | 1.3 s, 48% | 1.4 s, 49% | 1.2 s, 3% | 8.3 s, 10% |
+| No limit on a worker's separate calls | 1.3 s, 48% | 1.3 s, 49% | 0.9 s, 0% | 1.9 s, 21% |
+| No windows | 0.2 s, 0% | 2.2 s, 0% | 1.3 s, 0% | 8.4 s, 0% |
+| Neither | 0.2 s, 0% | 0.4 s, 0% | 0.8 s, 0% | 1.0 s, 0% |
+| A drain each second instead of every four | 1.3 s, 49% | 1.4 s, 49% | 1.2 s, 4% | 8.3 s, 10% |
+| **Small responses have slots of their own** | 1.3 s, 48% | 1.3 s, 49% | 0.9 s, 0% | 8.6 s, 7% |
+
+There are three causes, and **only the first is fixed**:
+
+1. A lease query without keys took one of the worker's 48 slots, each of which stands for 2 MB, and waited behind its scans. Such calls now have 256 slots of 4 KiB (`TestLeaseQueryWaitsForNoScanOfItsWorker`).
+2. Large reads are limited to 48 per round trip, and nothing refuses those that wait (`TestKnownIssueBurstOfLargeReadsWaitsForSlotsOnLossyPath`). A fix would take the slot only when the response's length has arrived and exceeds one chunk.
+   The simulator overstates this cause: its replicas send responses separately from 1 KiB, and real ones from 128 KiB.
+3. A window cannot grow on a path whose latency has just risen to its target, because it cannot tell that from the queue of other proxies. The burst is then mostly refused, and a late call is probably one whose burst was too short for that verdict.
+   Wrong guess: that earlier drains would help.
+
+With the first fix, seeds 1819, 2162 and 2954 of 0 to 2,999 are late, and none fails otherwise. Other changes also moved the schedules, and 3 against 7 is too few to show a gain.
+
 ## Tests
 
 `TestRandomSeedsWithSeveralKeys` gives each simulated host four keys, ranges, and replicas of 0.4. It catches four deliberate bugs (`go run ./test/mutation -run 'dependent read'`), and `TestReadWaitsForWriteOnlyIfItHasTheSameKey` a fifth in the real replica.
