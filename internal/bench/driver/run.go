@@ -121,7 +121,13 @@ const (
 )
 
 func (r *Run) newRandom(shardIndex, stream int) *rand.Rand {
-	return rand.New(rand.NewPCG(r.Options.Seed, uint64(r.Options.ProcessIndex<<32|shardIndex<<1|stream)))
+	// The sources of different shards would otherwise share a cache line.
+	source := &struct {
+		rand.PCG
+		_ [cacheLineBytes]byte
+	}{}
+	source.Seed(r.Options.Seed, uint64(r.Options.ProcessIndex<<32|shardIndex<<1|stream))
+	return rand.New(&source.PCG)
 }
 
 // Logf prints a line of progress.
