@@ -78,12 +78,20 @@ const (
 	pacedEventsPerSecond    = 24_000
 	minPacedEventsPerSecond = 5_000
 	minPacedInterval        = 150 * time.Microsecond
-	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, within
-	// these bounds. So a burst of read responses delays neither the requests nor the responses of writes.
-	lowPriorityDivisor   = 4
-	minLowPriorityWrites = 6
-	maxLowPriorityWrites = 2 * maxQuantaPerPoll
+	// A paced poller spreads its low-priority socket writes over about lowPrioritySpreadTime, within these bounds
+	// between two polls. So a burst of read responses delays neither the requests nor the responses of writes.
+	lowPrioritySpreadTime = eventloop.MaxOpenLoopInterval
+	minLowPriorityWrites  = 6
+	maxLowPriorityWrites  = 2 * maxQuantaPerPoll
 )
+
+// countDueWrites returns how many of waitingCount low-priority writes follow an iteration that began elapsed after the previous one.
+// A fixed share would hold them for several iterations, however long those take (journal/where-the-time-goes-one-machine.md).
+func countDueWrites(waitingCount int, elapsed time.Duration) int {
+	elapsed = min(max(elapsed, minPacedInterval), lowPrioritySpreadTime)
+	dueCount := int(time.Duration(waitingCount) * elapsed / lowPrioritySpreadTime)
+	return min(max(dueCount, minLowPriorityWrites), maxLowPriorityWrites)
+}
 
 func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	loop := threads.BindPoller(p.index)
@@ -92,6 +100,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond), Threads: threads}
 	var flushQueue FlushQueue
 	for timeout := NoDeadline; !g.isClosing.Load(); {
+		previousTime := p.now
 		var events []unix.EpollEvent
 		if timeout = p.limitTimeout(timeout); p.deferral.resumeTime != 0 {
 			events = p.waitDuringDeferral(timeout)
@@ -110,7 +119,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 		if p.isPaced = !p.updateDeferral() && p.isPaced; !p.isPaced {
 			p.lowPriorityQueue.Flush()
 		}
-		p.lowPriorityQueue.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityQueue.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
+		p.lowPriorityQueue.flushOldest(countDueWrites(len(p.lowPriorityQueue.flushers), p.now-previousTime))
 		g.updateOffloading(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {
