@@ -135,7 +135,7 @@
 //
 // When a connection breaks, or a stream ends with Unavailable, the host connects to another endpoint, resumes its
 // watches by revision and repeats unanswered renewals. It also leaves an endpoint whose probes have gone unanswered for
-// --failover-timeout (2 s) while another endpoint answers. Hosts do not move back.
+// --failover-timeout (2 s) while another endpoint answers or refuses. Hosts do not move back.
 //
 // As in gRPC's libraries, a call that a draining server did not process is sent again. Failed reads and puts are
 // counted and not retried. Releases are retried. After a lock attempt with an unknown outcome, the worker deletes the
