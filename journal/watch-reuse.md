@@ -21,7 +21,8 @@ and give its events to the contender that takes it over.
 
 | Three alternating runs | Before | After |
 |---|---|---|
-| Direct: µs per grant | 100, 100, 101 | 98, 100, 95 |
+| Direct: grants/s | 76,300, 76,900, 77,500 | 77,700, 77,200, 77,700 |
+| µs per grant | 100, 100, 101 | 98, 100, 95 |
 | Handover p99, ms | 30, 12, 13 | 12, 14, 11 |
 | Deployed: grants/s | 54,400, 52,900, 52,000 | 74,200, 74,000, 73,400 |
 | µs per grant in the replicas | 51, 50, 43 | 49, 52, 51 |
@@ -37,7 +38,8 @@ With `--skew`, each acquisition draws another name: it gains nothing, gets two e
 - **60 µs directly.** The bound above is 92. In a profile of the former build at 105 µs, three applies take 30% of the samples, socket calls 15%, and consensus and storage 16%. The same replicas take 50 µs behind a proxy, whose batches are six times as large.
 - **1 KB per waiter through proxies.** A heap profile of 90,000 waiters has 635 bytes each for the feed's subscription, 100 for the proxy's stored outcomes, and about 650 for the rest.
   Direct clients spread their watches over three replicas, and one rack proxy does not. Each of these waiters has a lease of its own, so a subscription per lease would save nothing.
-- **Twice `concurrency.Mutex`.** The ratio is unchanged; [lock-handover](lock-handover.md) has the hops.
+- **Twice `concurrency.Mutex`.** In runs of 2 s, the mutex made 508, 512 and 503 handovers a second with 100 waiters, so the ratio stays at 1.8.
+  With 1,000 waiters the package made 783, 771 and 762, and the mutex 437, 439 and 450. That is 1.7 to 1.8, and 1.9 to 2.0 by the median handover; the short warm-up may include handshakes. [lock-handover](lock-handover.md) has the hops.
 
 ## What failed
 
