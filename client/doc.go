@@ -11,7 +11,7 @@
 //   - `Transfer(ctx, lease)`: Unlock that passes the lock, with its token, to a successor. That creates a session,
 //     sends the holder its GetLease(), and calls the session's AdoptLock or AdoptJob.
 //
-// A lock excludes both forms of lock with its name, and other locks of the same client. Its key holds Config.Owner,
+// A lock excludes every form of lock with its name, and other locks of the same client. Its key holds Config.Owner,
 // which `quorate locks` shows. With auth, it needs read and write permission for the key NAME and the prefix NAME/.
 //
 // Locks need cluster version 5. Taking a free lock is one commit, and so is each handover. The key NAME stays free for

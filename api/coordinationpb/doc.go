@@ -38,22 +38,18 @@
 // so a heavy or exclusive one is never overtaken.
 //
 //   - Absent, and every other form: Exclusive.
-//
 //   - `{"capacity": N, "weight": W}`: Takes W of a semaphore's N. The default weight is 1.
-//
 //   - {}: A shared lock.
+//
+// These rules apply to shares:
 //
 //   - A capacity that differs from that of the name's current shares fails with REASON_DEFINITION_MISMATCH, and so does
 //     another share for the lease's existing contender.
-//
 //   - A name has at most 100,000 holders. Further ones wait.
-//
 //   - A share's token fences only against exclusive holders, so give a resource that keeps the highest token only
 //     those. A transaction on the key's create revision works for all.
-//
 //   - Leader and Observe report the oldest contender if it is granted, although others may hold the name too. Keep
 //     shares off an election's name.
-//
 //   - Do not use a share's lease for etcd's `concurrency` package on the same name, which would take that key for its
 //     own lock.
 //

@@ -10,7 +10,8 @@
 //     with REASON_UPGRADE_NOT_FINALIZED.
 //   - ListContenders: Forwarded one by one, after the proxy's earlier writes.
 //   - A large read: Passed on as the client reads it, from an upstream connection that carries no writes. It is always
-//     linearizable. A worker's connection has 48 at a time; further ones wait.
+//     linearizable. A worker's connection has 48 at a time; further ones wait. Lease queries without keys and token
+//     renewals have 256 of their own.
 //   - Wait, Lock, Election: Run in the first proxy, on the calls above.
 //   - Watch: One upstream stream carries each event once, whoever subscribes. A replica authorizes every new watch.
 //   - Watch from an old revision: Served from the recent events in memory, or fetched in pages.

@@ -116,20 +116,17 @@
 //
 //   - Values of up to 1.4 MiB, over gRPC and JSON: Every byte of each read, prev_kv and event is right. A refused write
 //     is not executed.
-//
 //   - Watchers on otherwise silent connections: Each event arrives without a later write: within 30 s, or 1.5 s with
 //     -faults=false.
-//
 //   - Reads on those connections, with -faults=false: Each is answered within 1.5 s.
-//
 //   - -churn-writers clients that overwrite values of up to 200 KiB, so that slabs are recycled: Every byte of each
 //     replaced value is right.
-//
 //   - Compares over thousands of keys; leases with scattered keys: The results equal those of a model.
-//
 //   - 1,500 leases that fall due together: None ends early.
 //
-//     make test-fault FAULT_FLAGS='-v -extended -run Extended -duration 15m -timeout 0'
+// To run it:
+//
+//	make test-fault FAULT_FLAGS='-v -extended -run Extended -duration 15m -timeout 0'
 //
 // -fault-interval is the mean pause between faults, and -proxy-processors the proxy's GOMAXPROCS. `-replica-cores
 // 0-2/3-5/6-8/9-11/12-14` with `-replica-processors 3` makes the replicas bind their threads. The journal

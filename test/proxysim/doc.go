@@ -13,28 +13,21 @@
 //
 //   - One at a time, for up to 8 s: A killed, paused or cut-off replica or rack proxy; 50 ms of delay; 3% loss;
 //     overload of a link, the rack proxies or the cluster; no quorum; no replica; repeated restores.
-//
 //   - During those: Pauses of any process; a host proxy's restart, with its last requests delayed; connection resets; a
 //     lagging replica; bursts; ended sessions.
-//
 //   - Throughout: Responses out of order; refused copies.
 //
-//   - exactly once: No put is executed twice, also across a restore.
+// The checkers require:
 //
+//   - exactly once: No put is executed twice, also across a restore.
 //   - order: No put is executed after a later one of its worker, or after one that its host sent once it had ended or
 //     been canceled.
-//
 //   - outcome: A response matches the execution, and a refused put has none. A read after a cancellation shows the
 //     put's final outcome.
-//
 //   - cancellation: A canceled put is not sent again.
-//
 //   - linearizability: No read is stale. A serializable one sees its proxy's writes.
-//
 //   - expiry, isolation: A renewal is acknowledged only after its commit, and no lease of a living worker ends.
-//
 //   - availability, latency: A call fails only with a refusal, its proxy, its session or a long loss of the quorum.
 //     While its host has a healthy path with spare capacity, it ends within 3 s.
-//
 //   - liveness: After the faults every call ends, and new calls of every kind succeed.
 package proxysim

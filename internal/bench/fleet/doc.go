@@ -4,41 +4,29 @@
 //
 //   - Population: 3,000 hosts of 20 workers, one connection per host. Each worker has a lease, a presence key, a
 //     keepalive stream and a watch stream. 20 workers die and 20 start each second.
-//
 //   - Data: 8 million records of 64 B to 1 KiB, 2 GB in all; 500 rewrites/s.
-//
 //   - Renewals: TTL 10 s, renewed every 3 s: 20,000/s.
-//
 //   - Locks: 8,000 try-locks. 12,000 attempts/s, 2,000 of them on 16 hot locks. Hold times are exponential with a mean
 //     of 100 ms. A release is a delete fenced by the token.
-//
 //   - Configuration: 10 keys per prefix. Puts per second: 1,900 to a host's prefix (20 watchers), 100 to a pool's
 //     (600), 1 to the global one (60,000).
-//
 //   - Reads: 300,000/s, linearizable: 50% locks, 30% configuration, 20% records, Zipf 0.99 within each. 1 in 1,000
 //     lists 20 records.
-//
 //   - Watches: Each stream watches its host, its pool, the global prefix and one lock.
+//
+// These flags change it:
 //
 //   - `--scale S`: Multiplies the population, the data and the rates. The global put stays at 1/s, because its fan-out
 //     grows.
-//
 //   - `--rate R`: Multiplies only the request rates. Hold times and the renewal interval are divided by R. Below 1, so
 //     is the TTL.
-//
 //   - `--data-scale D`: Sets the number of records separately: 0.1 is 200 MB.
-//
 //   - --connection-per-worker: 60,000 connections. With 20,000 descriptors per process, use at least 4 processes.
-//
 //   - `--read-factor F`, `--rewrite-factor F`: Multiply the reads and the record rewrites. `--read-factor 0.1
 //     --rewrite-factor 100` makes three requests in four writes.
-//
 //   - `--list-fraction F`, `--list-keys N`: The fraction of reads that list records, and their length.
-//
 //   - `--skew S`: The Zipf exponent. 0 is uniform.
-//
 //   - `--record-size B`, `--key-padding B`: A fixed record size, and bytes added to every key.
-//
 //   - `--latency-allowance T`: Adds T to each limit of the objective. Between machines, --echo-endpoints measures it.
 //
 // The objective is met when the p99 is at most 5 ms for reads, 10 ms for writes and 50 ms from a write to its watchers,
