@@ -24,7 +24,7 @@ type Result struct {
 	StartTime    time.Time `json:"start_time"`
 	ProcessIndex int       `json:"process_index"`
 	// Processes is set by a merge.
-	Processes []ProcessLatencies `json:"processes,omitempty"`
+	Processes []ProcessSummary `json:"processes,omitempty"`
 
 	Counters    map[string]int64         `json:"counters"`
 	Latencies   map[string]*Distribution `json:"latencies"`
