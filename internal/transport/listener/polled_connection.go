@@ -120,6 +120,7 @@ func (c *polledConnection) continueServing(flushQueue *reactor.FlushQueue) {
 
 // startCall starts the first request of input if it is complete and has no call. An error ends the polling.
 func (c *polledConnection) startCall(flushQueue *reactor.FlushQueue) error {
+	c.skipEmptyLines()
 	input := c.input.GetBytes()
 	switch {
 	case c.isCloseRequested.Load() || len(input) > maxPolledInputBytes:
@@ -141,6 +142,12 @@ func (c *polledConnection) startCall(flushQueue *reactor.FlushQueue) error {
 	c.call = &polledCall{CallDescription: c.description, connection: c}
 	c.server.polledReads.handler(flushQueue, c.call, message)
 	return nil
+}
+
+// skipEmptyLines removes what some clients send after a body. net/http accepts that only after a request of its own.
+func (c *polledConnection) skipEmptyLines() {
+	input := c.input.GetBytes()
+	c.input.ConsumeBytes(len(input) - len(bytes.TrimLeft(input, "\r\n")))
 }
 
 // readBody returns the body of the first request of input, or nil if that is incomplete.
@@ -190,6 +197,7 @@ func (c *polledConnection) finishCall(flushQueue *reactor.FlushQueue, body []byt
 		c.input.ClearBytes()
 	} else {
 		c.input.ConsumeBytes(len(c.head) + c.bodyBytes)
+		c.skipEmptyLines()
 	}
 	c.appendResponseHead(reactor.GetQueueState[responseHeadPrefix](flushQueue), len(body), isLast)
 	c.unsent.AppendBytes(body)

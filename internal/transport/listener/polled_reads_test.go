@@ -211,6 +211,18 @@ func TestPipelinedRequestsKeepTheirOrderAcrossMoves(t *testing.T) {
 	})
 }
 
+func TestEmptyLineAfterBodyIsIgnored(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTLS(t, "empty line", func(f *polledFixture) {
+		f.sendText(formatRead("first") + "\r\n")
+		f.requireResponse("poller first")
+		f.sendText(formatRead("second"))
+		f.requireResponse("poller second")
+		f.sendText("\r\n" + formatRead("fail"))
+		f.requireResponse("http fail")
+	})
+}
+
 func TestIncompleteRequestIsAnswered(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTLS(t, "timeout", func(f *polledFixture) {
