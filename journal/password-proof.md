@@ -24,4 +24,9 @@ A proof is never added to the cached digests, or one that was forged with a leak
 
 **Cost.** 22 more characters per token. A client that has no token yet, or one from before cluster version 5, still needs bcrypt.
 
-**Tests.** `TestPasswordClientRenewsAfterRestartWithoutBcrypt`, `TestPasswordProofHoldsOnlyForItsUserPasswordAndKey`, `TestWrongGuessDisablesPasswordProofsOfItsUser`.
+**The cached digests allowed guessing without bcrypt.** A cached password was answered at once, and a wrong one waited in the queue, where it could be canceled.
+With a timeout of 30 ms, 40 callers found the 4,000th guess in 3.2 s. Now each pair of a user and a connection's host gets one new guess at the cache. Until bcrypt has checked that or a later guess,
+its correct password waits in the queue too, though it needs no hash there. So a host makes at most two guesses per hash, and the same run found nothing.
+A limit per user alone was not built: any guesser could then slow all logins of a fleet. A guesser behind a proxy still slows the first logins of that user through that proxy.
+
+**Tests.** `TestCanceledGuessMakesCachedPasswordOfItsHostWait`, `TestPasswordClientRenewsAfterRestartWithoutBcrypt`, `TestPasswordProofHoldsOnlyForItsUserPasswordAndKey`, `TestWrongGuessDisablesPasswordProofsOfItsUser`.

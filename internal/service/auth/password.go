@@ -14,6 +14,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/rpc"
 )
 
 const (
@@ -22,15 +24,21 @@ const (
 	repeatedFailureDelay = 100 * time.Millisecond
 )
 
+// guessSource has the host of the connection, because a sender can report any origin.
+type guessSource struct{ user, remoteHost string }
+
 // passwordHasher runs bcrypt, which takes tens of milliseconds, on a quarter of the cores.
 type passwordHasher struct {
 	queue hashQueue
 
 	// isMatchByDigest holds the outcome for a keyed digest of each (user, hash, password). etcd's client authenticates
 	// for every new stream, so a fleet that reconnects, or has an outdated password, would otherwise occupy bcrypt for minutes.
-	// Every new guess pays for bcrypt. digestKey never leaves this process.
+	// digestKey never leaves this process.
 	isMatchByDigest map[[sha256.Size]byte]bool
 	digestKey       []byte
+	// latestGuesses holds the digest of each source's latest new password. Until bcrypt has checked it, that source's
+	// correct password waits in the queue too. Otherwise a guesser could cancel each call that is not answered at once.
+	latestGuesses map[guessSource][sha256.Size]byte
 	// usersWithFailedProof has the users whose token came with a wrong password. Their proofs are ignored,
 	// so that a stolen token gives one guess without bcrypt, and not any number of them.
 	usersWithFailedProof map[string]bool
@@ -43,6 +51,7 @@ func newPasswordHasher(coreCount int) *passwordHasher {
 		queue:           hashQueue{slotCount: slotCount, freeSlotCount: slotCount},
 		digestKey:       []byte(rand.Text()),
 		isMatchByDigest: map[[sha256.Size]byte]bool{},
+		latestGuesses:   map[guessSource][sha256.Size]byte{},
 
 		usersWithFailedProof: map[string]bool{},
 	}
@@ -76,11 +85,13 @@ func (h *passwordHasher) acceptsProof(user string, isMatch bool) bool {
 // checkPassword returns nil if password matches. An empty passwordHash matches nothing.
 func (h *passwordHasher) checkPassword(ctx context.Context, user string, passwordHash []byte, password string) error {
 	digest := h.computeDigest([]byte(user), passwordHash, []byte(password))
-	if isMatch, isKnown := h.findOutcome(digest); isMatch {
-		return nil
-	} else if isKnown {
+	if isMatch, isKnown := h.findOutcome(digest); isKnown && !isMatch {
 		time.Sleep(repeatedFailureDelay)
 		return rpctypes.ErrGRPCAuthFailed
+	}
+	source := guessSource{user: user, remoteHost: rpc.GetCallInfo(ctx).GetRemoteHost()}
+	if len(passwordHash) > 0 && h.acceptsCachedPassword(source, digest) {
+		return nil
 	}
 	return h.queue.runQueued(ctx, user, func() error {
 		isMatch, isKnown := h.findOutcome(digest)
@@ -90,7 +101,7 @@ func (h *passwordHasher) checkPassword(ctx context.Context, user string, passwor
 				_, _ = bcrypt.GenerateFromPassword(nil, bcrypt.DefaultCost)
 			}
 			isMatch = bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) == nil
-			h.storeOutcome(digest, isMatch)
+			h.storeOutcome(source, digest, isMatch)
 		}
 		if !isMatch {
 			return rpctypes.ErrGRPCAuthFailed
@@ -114,11 +125,33 @@ func (h *passwordHasher) findOutcome(digest [sha256.Size]byte) (isMatch, isKnown
 	return isMatch, isKnown
 }
 
-func (h *passwordHasher) storeOutcome(digest [sha256.Size]byte, isMatch bool) {
+// acceptsCachedPassword reports whether digest is known to match, and source may learn that without the queue.
+func (h *passwordHasher) acceptsCachedPassword(source guessSource, digest [sha256.Size]byte) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if latest, hasGuessed := h.latestGuesses[source]; hasGuessed {
+		if _, isChecked := h.isMatchByDigest[latest]; !isChecked {
+			return false
+		}
+	}
+	isMatch := h.isMatchByDigest[digest]
+	if !isMatch {
+		if len(h.latestGuesses) == maxCachedPasswords {
+			clear(h.latestGuesses)
+		}
+		h.latestGuesses[source] = digest
+	}
+	return isMatch
+}
+
+// storeOutcome follows a run of bcrypt, which lets source make one more guess without the queue.
+func (h *passwordHasher) storeOutcome(source guessSource, digest [sha256.Size]byte, isMatch bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.isMatchByDigest) == maxCachedPasswords {
 		clear(h.isMatchByDigest)
+		clear(h.latestGuesses)
 	}
 	h.isMatchByDigest[digest] = isMatch
+	delete(h.latestGuesses, source)
 }
