@@ -99,8 +99,15 @@ The fleet's writes run throughout. Two deployed runs, one of each build, did not
 | `TestExhaustiveSearch` | In each state, all processes report, also replaced ones. A confirmed quorum must have no later leader and no later commit |
 | test/sim, seeds from 75,000,000 | Real replicas under all faults. Reads go to each process that takes itself for the leader, and queries pass every partition |
 | test/proxysim, `-run Speculative` | Real proxies with a deposed leader, frozen voters, restores and replicas of 0.4 |
+| `TestDeposedLeaderAnswersSpeculativeReads` | Real processes behind a delay. It is skipped on a machine that is too busy for the read rate |
 | `go run ./test/mutation -run 'speculative read'` | Eleven deliberate bugs, of which the search catches three and the simulators three |
 
 Eight scenarios of test/fault passed with `-delay 1ms` and a `busyReadRate` of 10, so that the recorded reads were speculative: isolation, splits, one-way partitions, a frozen leader, membership changes, lost disks, constant transfers and random faults.
+
+Four further runs had 107 random faults, 79 of which began during speculative reads, and no violation. One had the real `busyReadRate`, one had auth, and two had replicas of 0.4.
+With half of the replicas on 0.4, the proxy never speculated.
+
+A plain partition does not test the confirmation: a build without it passed, because the proxy leaves the leader within about 40 ms of the election.
+That build failed three of three runs once the proxy was paused during the election, but only one of five beside two other clusters on four cores.
 
 No test can show that the consensus stage publishes before it sends, because a simulated step is atomic.

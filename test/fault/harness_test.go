@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ type scenarioOptions struct {
 	useWriteCache bool
 	// hasPrimitives is audit.Config.HasPrimitives.
 	hasPrimitives bool
+	// pathDelay, if not 0, replaces -delay.
+	pathDelay time.Duration
 }
 
 func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults func(*harness)) {
@@ -96,8 +99,8 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	})
 	for _, replica := range h.Replicas {
 		h.disks[replica] = createDisk(t, replica, options.useWriteCache)
-		if *pathDelay > 0 {
-			t.Cleanup(h.network.delayOutput(replica.Host, *pathDelay))
+		if delay := cmp.Or(options.pathDelay, *pathDelay); delay > 0 {
+			t.Cleanup(h.network.delayOutput(replica.Host, delay))
 		}
 	}
 	if *founderPath != "" {
