@@ -214,7 +214,7 @@ func (r *replay) matchToken(modelToken revision, createRevision int64) bool {
 
 // applyServiceLock sends the command of a Lock call, as a new process does: its first Join only registers it.
 func (r *replay) applyServiceLock(leaseID int64) bool {
-	request := &lockcallpb.JoinRequest{Name: []byte(lockName), Lease: leaseID, ProcessSecret: fmt.Appendf(nil, "%016x", leaseID)}
+	request := &lockcallpb.JoinRequest{Name: []byte(lockName), Lease: leaseID, ProcessId: fmt.Appendf(nil, "%016x", leaseID)}
 	for {
 		var response lockcallpb.JoinResponse
 		request.CallNumber++

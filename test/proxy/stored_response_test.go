@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -46,14 +47,7 @@ func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Me
 	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
 	testutil.RequireResult(client.AuthEnable(ctx))(t)
 	token := testutil.RequireResult(client.Authenticate(ctx, "root", "password"))(t).Token
-	// exchangeMessage sends one request as a proxy does, for a caller with token.
-	exchangeMessage := func(token string, header, body []byte) (response []byte) {
-		stream := cluster.OpenExchange(t, client.ActiveConnection())
-		caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
-		testutil.RequireNoError(t, stream.SendMsg(new(protowire.AppendBytes(append(caller, header...), body))))
-		testutil.RequireNoError(t, stream.RecvMsg(&response))
-		return response
-	}
+	exchangeMessage := newMessageExchanger(t, client.ActiveConnection())
 	registration := exchangeMessage(token, []byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: 7}).Encode())
 	header := wire.AppendWriteNumber([]byte{byte(writeKind), 0}, wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: 7})
 	body := testutil.RequireResult(proto.Marshal(request))(t)
@@ -68,10 +62,45 @@ func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Me
 	otherToken := testutil.RequireResult(client.Authenticate(ctx, "other", "password"))(t).Token
 	for _, kind := range []batchrpc.Kind{writeKind, batchrpc.KindNoOp} {
 		header[0] = byte(kind)
-		for token, expected := range map[string]string{"": "the request was applied", otherToken: "the request was applied", token: "confidential"} {
+		for token, expected := range map[string]string{"": "the request was applied", otherToken: "another user has used its number", token: "confidential"} {
 			if response := exchangeMessage(token, header, body); !bytes.Contains(response, []byte(expected)) {
 				t.Errorf("a repetition of kind %d with token %q returned %q, expected %q", kind, token, response, expected)
 			}
 		}
+	}
+}
+
+// An archive has the sessions' secrets, so its reader can use the next number of a proxy.
+func TestWriteIsNotAcknowledgedWithOutcomeOfOtherUser(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, ctx := c.NewClient(), testutil.NewContext(t)
+	testutil.RequireResult(client.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.UserAdd(ctx, "other", "password"))(t)
+	testutil.RequireResult(client.AuthEnable(ctx))(t)
+	token := testutil.RequireResult(client.Authenticate(ctx, "root", "password"))(t).Token
+	otherToken := testutil.RequireResult(client.Authenticate(ctx, "other", "password"))(t).Token
+	exchangeMessage := newMessageExchanger(t, client.ActiveConnection())
+	registration := exchangeMessage(token, []byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: 7}).Encode())
+	number := wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: 7}
+	header := wire.AppendWriteNumber([]byte{byte(batchrpc.KindTxn), 0}, number)
+	// An empty transaction needs no permission.
+	exchangeMessage(otherToken, header, nil)
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key")}}}
+	body := testutil.RequireResult(proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{put}}))(t)
+	if response := exchangeMessage(token, header, body); !bytes.Contains(response, []byte("another user has used its number")) {
+		t.Errorf("the write that was not executed returned %q, expected an unknown outcome", response)
+	}
+}
+
+// newMessageExchanger returns a function that sends one request as a proxy does, for a caller with token.
+func newMessageExchanger(t *testing.T, conn *grpc.ClientConn) func(token string, header, body []byte) []byte {
+	return func(token string, header, body []byte) (response []byte) {
+		stream := cluster.OpenExchange(t, conn)
+		caller := append(protowire.AppendString([]byte{0, 0}, token), 0, 0, 0, 0)
+		testutil.RequireNoError(t, stream.SendMsg(new(protowire.AppendBytes(append(caller, header...), body))))
+		testutil.RequireNoError(t, stream.RecvMsg(&response))
+		return response
 	}
 }

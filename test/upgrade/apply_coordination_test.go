@@ -119,16 +119,16 @@ func (r *coordinationRecorder) applyCoordinationCommand() {
 
 // applyLockCall starts or ends a call of etcd's Lock service. The process with index 0 is a proxy.
 func (r *coordinationRecorder) applyLockCall() {
-	const secretBytes = 16
+	const processIDBytes = 16
 	index := r.random.IntN(len(r.processes))
 	join := &r.processes[index]
-	join.ProcessSecret = bytes.Repeat([]byte{byte(1 + index)}, secretBytes)
+	join.ProcessId = bytes.Repeat([]byte{byte(1 + index)}, processIDBytes)
 	join.MemberId = uint64(index)
 	if r.drawChance(2) {
 		r.applyCounted(command.KindLeaveLockCalls, &lockcallpb.LeaveRequest{
-			ProcessSecret: join.ProcessSecret,
-			CallNumbers:   []uint64{join.CallNumber - min(join.CallNumber, r.random.Uint64N(3))},
-			StopsProcess:  r.drawChance(20),
+			ProcessId:    join.ProcessId,
+			CallNumbers:  []uint64{join.CallNumber - min(join.CallNumber, r.random.Uint64N(3))},
+			StopsProcess: r.drawChance(20),
 		})
 		return
 	}

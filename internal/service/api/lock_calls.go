@@ -3,12 +3,13 @@ package api
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/service/node"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
-	"quorate/internal/state/fsm"
 	"quorate/internal/state/lockcall"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -21,19 +22,23 @@ func (b *Backend) LeaveLockCalls(
 ) (*lockcallpb.LeaveResponse, error) {
 	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
 	if !isValid {
-		return nil, fsm.ErrInvalidSecret
+		return nil, status.Errorf(codes.InvalidArgument, "quorate: process_secret must have %d bytes", len(secret))
 	}
-	if !b.Node.Machine.HasLockProcess(secret) {
-		if err := b.Node.WaitForBarrier(ctx); err != nil || !b.Node.Machine.HasLockProcess(secret) {
-			return &lockcallpb.LeaveResponse{}, err
+	return &lockcallpb.LeaveResponse{}, b.proposeLeave(ctx, secret.DeriveProcessID(), request.CallNumbers, request.StopsProcess)
+}
+
+func (b *Backend) proposeLeave(ctx context.Context, processID lockcall.ProcessID, callNumbers []uint64, stopsProcess bool) error {
+	if !b.Node.Machine.HasLockProcess(processID) {
+		if err := b.Node.WaitForBarrier(ctx); err != nil || !b.Node.Machine.HasLockProcess(processID) {
+			return err
 		}
 	}
-	message, _ := proto.Marshal(request)
+	message, _ := proto.Marshal(&lockcallpb.LeaveRequest{ProcessId: processID[:], CallNumbers: callNumbers, StopsProcess: stopsProcess})
 	if err := b.Executor.CheckRequestSize(message); err != nil {
-		return nil, err
+		return err
 	}
 	_, err := b.Node.Replica.ProposeAndWait(ctx, command.Append(nil, command.KindLeaveLockCalls, auth.Identity{}, message))
-	return &lockcallpb.LeaveResponse{}, node.ConvertError(err)
+	return node.ConvertError(err)
 }
 
 // DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read
@@ -43,12 +48,11 @@ func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Se
 	if b.hasDroppedLockCalls.Load() {
 		return nil
 	}
-	for _, secret := range b.Node.Machine.ListLockProcesses(uint64(b.Node.Replica.GetStatus().MemberID)) {
-		if secret == ownSecret {
+	for _, processID := range b.Node.Machine.ListLockProcesses(uint64(b.Node.Replica.GetStatus().MemberID)) {
+		if processID == ownSecret.DeriveProcessID() {
 			continue
 		}
-		request := &lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true}
-		if _, err := b.LeaveLockCalls(ctx, request); err != nil {
+		if err := b.proposeLeave(ctx, processID, nil, true); err != nil {
 			return err
 		}
 	}

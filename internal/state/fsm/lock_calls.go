@@ -28,9 +28,9 @@ const (
 )
 
 var (
-	// ErrInvalidSecret refuses a request of lockcallpb.
-	ErrInvalidSecret = status.Errorf(codes.InvalidArgument,
-		"quorate: process_secret must have %d bytes", len(lockcall.Secret{}))
+	// errInvalidProcessID refuses a request of lockcallpb.
+	errInvalidProcessID = status.Errorf(codes.InvalidArgument,
+		"quorate: process_id must have %d bytes", len(lockcall.ProcessID{}))
 	errTooManyCalls = status.Errorf(codes.ResourceExhausted,
 		"quorate: too many Lock and Campaign calls wait on one key, at most %d for one name and lease; use another lease",
 		lockcall.MaxCallsPerKey)
@@ -50,17 +50,17 @@ func NewTiedKeyError(key []byte) error {
 }
 
 func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest) (proto.Message, error) {
-	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
+	processID, isValid := lockcall.ParseProcessID(request.ProcessId)
 	switch {
 	case !isValid:
-		return nil, ErrInvalidSecret
+		return nil, errInvalidProcessID
 	case !coord.CanUseQueue(m.executor.access, request.Name) || !m.canWriteLease(m.leases.Find(request.Lease)):
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	case request.MemberId != 0 && len(m.MemberIDs) > 0 && !slices.Contains(m.MemberIDs, request.MemberId):
 		// A removed member could not withdraw the key.
 		return nil, rpctypes.ErrGRPCStopped
 	}
-	registration, isAdmitted := m.lockCalls.AdmitCall(secret, request.MemberId, request.Registration, request.CallNumber)
+	registration, isAdmitted := m.lockCalls.AdmitCall(processID, request.MemberId, request.Registration, request.CallNumber)
 	response := &lockcallpb.JoinResponse{Registration: registration}
 	if !isAdmitted {
 		return response, nil
@@ -85,9 +85,9 @@ func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest)
 	}
 	if record.Version == 0 {
 		m.lockCalls.SweepRecords(sweptRecordsPerJoin, m.isExistingKey)
-		m.lockCalls.AddCreator(secret, request.CallNumber, lockcall.Key{Name: string(put.Key), Token: contender.Token})
+		m.lockCalls.AddCreator(processID, request.CallNumber, lockcall.Key{Name: string(put.Key), Token: contender.Token})
 	} else {
-		m.lockCalls.AddSharer(secret, request.CallNumber, contender.Token)
+		m.lockCalls.AddSharer(processID, request.CallNumber, contender.Token)
 	}
 	response.Token = contender.Token
 	response.IsGranted = contender.State == kv.ContenderGranted
@@ -161,7 +161,7 @@ func (m *Machine) wasGranted(key lockcall.Key, revision int64) bool {
 		record.ModRevision <= revision
 }
 
-// applyLeave needs no caller, because the secret proves that the calls are the sender's.
+// applyLeave needs no caller, because the proposer has derived the process's ID from its secret.
 func (m *Machine) applyLeave(message []byte) error {
 	if m.GetVersion() < VersionCoordination {
 		return ErrUpgradeNotFinalized
@@ -170,14 +170,14 @@ func (m *Machine) applyLeave(message []byte) error {
 	if proto.Unmarshal(message, &request) != nil {
 		return wire.ErrMalformed
 	}
-	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
+	processID, isValid := lockcall.ParseProcessID(request.ProcessId)
 	if !isValid {
-		return ErrInvalidSecret
+		return errInvalidProcessID
 	}
 	m.totalCost += Cost(len(request.CallNumbers))
-	m.lockCalls.LeaveCalls(secret, request.CallNumbers)
+	m.lockCalls.LeaveCalls(processID, request.CallNumbers)
 	if request.StopsProcess {
-		m.lockCalls.StopProcess(secret, m.store.GetRevision())
+		m.lockCalls.StopProcess(processID, m.store.GetRevision())
 	}
 	m.deleteAbandonedKeys(abandonedKeysPerStep)
 	return nil
@@ -185,8 +185,8 @@ func (m *Machine) applyLeave(message []byte) error {
 
 // dropMemberCalls stops the processes of a removed member. The caller holds leaseMutex.
 func (m *Machine) dropMemberCalls(memberID uint64) {
-	for _, secret := range m.lockCalls.ListProcesses(memberID) {
-		m.lockCalls.StopProcess(secret, m.store.GetRevision())
+	for _, processID := range m.lockCalls.ListProcesses(memberID) {
+		m.lockCalls.StopProcess(processID, m.store.GetRevision())
 	}
 	m.deleteAbandonedKeys(abandonedKeysPerStep)
 }
@@ -234,13 +234,13 @@ func (m *Machine) restoreLockCalls(image []byte) error {
 }
 
 // HasLockProcess reports whether the process may have calls. Any goroutine may call it.
-func (m *Machine) HasLockProcess(secret lockcall.Secret) (hasProcess bool) {
-	m.readLeaseTable(func() { hasProcess = m.lockCalls.HasProcess(secret) })
+func (m *Machine) HasLockProcess(processID lockcall.ProcessID) (hasProcess bool) {
+	m.readLeaseTable(func() { hasProcess = m.lockCalls.HasProcess(processID) })
 	return hasProcess
 }
 
 // ListLockProcesses returns the processes of a member that may have calls. Any goroutine may call it.
-func (m *Machine) ListLockProcesses(memberID uint64) (secrets []lockcall.Secret) {
-	m.readLeaseTable(func() { secrets = m.lockCalls.ListProcesses(memberID) })
-	return secrets
+func (m *Machine) ListLockProcesses(memberID uint64) (processIDs []lockcall.ProcessID) {
+	m.readLeaseTable(func() { processIDs = m.lockCalls.ListProcesses(memberID) })
+	return processIDs
 }

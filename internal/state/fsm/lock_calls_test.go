@@ -20,19 +20,19 @@ import (
 
 // callingProcess sends the commands of one replica or proxy process.
 type callingProcess struct {
-	secret                             lockcall.Secret
+	processID                          lockcall.ProcessID
 	memberID, registration, lastNumber uint64
 }
 
 func newCallingProcess(memberID uint64) *callingProcess {
-	return &callingProcess{secret: lockcall.Secret{byte(memberID)}, memberID: memberID}
+	return &callingProcess{processID: lockcall.ProcessID{byte(memberID)}, memberID: memberID}
 }
 
 func (p *callingProcess) buildJoin(name string, leaseID int64) *lockcallpb.JoinRequest {
 	p.lastNumber++
 	return &lockcallpb.JoinRequest{
 		Name: []byte(name), Lease: leaseID, KeepsValue: true,
-		ProcessSecret: p.secret[:], MemberId: p.memberID, Registration: p.registration, CallNumber: p.lastNumber,
+		ProcessId: p.processID[:], MemberId: p.memberID, Registration: p.registration, CallNumber: p.lastNumber,
 	}
 }
 
@@ -69,11 +69,11 @@ func (m *testMachine) applyLeaveRequest(request *lockcallpb.LeaveRequest) {
 }
 
 func (m *testMachine) leaveQueue(p *callingProcess, numbers ...uint64) {
-	m.applyLeaveRequest(&lockcallpb.LeaveRequest{ProcessSecret: p.secret[:], CallNumbers: numbers})
+	m.applyLeaveRequest(&lockcallpb.LeaveRequest{ProcessId: p.processID[:], CallNumbers: numbers})
 }
 
 func (m *testMachine) stopProcess(p *callingProcess) {
-	m.applyLeaveRequest(&lockcallpb.LeaveRequest{ProcessSecret: p.secret[:], StopsProcess: true})
+	m.applyLeaveRequest(&lockcallpb.LeaveRequest{ProcessId: p.processID[:], StopsProcess: true})
 }
 
 func (m *testMachine) requireJoinWritesNothing(request *lockcallpb.JoinRequest) {
@@ -105,7 +105,7 @@ func TestKeyLeavesWithItsLastCall(t *testing.T) {
 	m.joinQueue(second, "a", 3)
 	m.leaveQueue(first, holderCall, firstCall)
 	m.requireQueue("a", "a/2:granted a/3:waiting")
-	// Another process's secret, or an unknown one, ends no call.
+	// Another process's ID, or an unknown one, ends no call.
 	m.leaveQueue(first, secondCall)
 	m.leaveQueue(newCallingProcess(9), secondCall)
 	m = m.restoreCopy()
@@ -258,7 +258,7 @@ func TestBackupHasNoProcessSecret(t *testing.T) {
 	m, p := newLockMachine(t), newCallingProcess(1)
 	m.joinQueue(p, "a", 1)
 	restored := newTestMachine(t)
-	if err := restored.Restore(m.Capture().BuildBackupImage(nil, 1)); err != nil || restored.HasLockProcess(p.secret) {
+	if err := restored.Restore(m.Capture().BuildBackupImage(nil, 1)); err != nil || restored.HasLockProcess(p.processID) {
 		t.Fatalf("the restore returned %v, expected a state without the process", err)
 	}
 }

@@ -15,7 +15,6 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
-	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
@@ -380,7 +379,7 @@ func TestStoredOutcomeOfBreakIsRepeatedOnlyForItsUser(t *testing.T) {
 		m.Apply(append(command.AppendWriteNumber(nil, number), m.buildCommand(request)...), &result)
 		value := string(decodeResponse[coordinationpb.BreakResponse](t, result.Response).Holder.GetValue())
 		if name == "alice" {
-			requireEqual(t, "the error for another user", result.Err, outcome.ErrResponseWithheld)
+			requireEqual(t, "the error for another user", result.Err, errNumberTaken)
 		} else {
 			requireEqual(t, "the holder's value", value, "owner")
 		}

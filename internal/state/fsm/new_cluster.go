@@ -35,7 +35,7 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 }
 
 // BuildBackupImage is BuildImage without compacted data, and without what would let the reader of a
-// backup act in the running cluster: the key that signs tokens, and the secrets of sessions and of lock calls.
+// backup act in the running cluster: the key that signs tokens, the sessions and the lock calls.
 // It lists clusterID, the running cluster, as an ancestor of any that is restored from it.
 func (c *Capture) BuildBackupImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
 	c.sessions = nil

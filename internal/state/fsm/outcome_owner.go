@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv/outcome"
@@ -8,31 +10,49 @@ import (
 	"quorate/internal/wire"
 )
 
-// ownedOutcomeMarker is no gRPC code.
-const ownedOutcomeMarker = 0xfe
+// These markers are no gRPC codes.
+const (
+	ownedOutcomeMarker      = 0xfe
+	attributedOutcomeMarker = 0xfd
+)
 
-// appendOutcomeOwner starts the stored outcome of c. From cluster version 4, one with the result of a user's read has the prefix
+// errNumberTaken does not claim that nothing was executed, because the name of a certificate can change between two copies.
+var errNumberTaken = status.Error(codes.Unavailable,
+	"quorate: the outcome of the request is unknown: another user has used its number in the proxy's session")
+
+// appendOutcomeOwner starts the stored outcome of c. From cluster version 4, one with the result of a user's read has the
+// first of these prefixes. From version 5, any other success under auth has the second.
 //
 //	ownedOutcomeMarker | length, user name
+//	attributedOutcomeMarker | length, user name
 func (m *Machine) appendOutcomeOwner(buffer []byte, c *command.Decoded, result *Result) []byte {
 	responseKind := c.Kind
 	if c.Condition.Kind != 0 {
 		responseKind = command.KindTxn
 	}
-	if len(c.Name) == 0 || m.GetVersion() < VersionContenders || (result.Deferred == nil && !hasReadResult(responseKind, result.Response)) {
+	switch version := m.GetVersion(); {
+	case len(c.Name) > 0 && version >= VersionContenders && (result.Deferred != nil || hasReadResult(responseKind, result.Response)):
+		return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.Name)
+	case result.Err == nil && version >= VersionCoordination && m.GetAuthState().IsEnabled:
+		return protowire.AppendBytes(append(buffer, attributedOutcomeMarker), c.Name)
+	default:
 		return buffer
 	}
-	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.Name)
 }
 
-// repeatOutcome answers c, which is a further copy of the write that stored encoded.
+// repeatOutcome answers c, which has the number of the write that stored encoded. That is a copy of c, unless the
+// reader of an archive has used the session's secret.
 func (m *Machine) repeatOutcome(c *command.Decoded, encoded []byte) Result {
-	if len(encoded) == 0 || encoded[0] != ownedOutcomeMarker {
+	if len(encoded) == 0 || (encoded[0] != ownedOutcomeMarker && encoded[0] != attributedOutcomeMarker) {
 		return m.decodeOutcome(encoded)
 	}
 	scanner := wire.Scanner{Remaining: encoded[1:]}
-	owner, state := scanner.ReadBytes(), m.GetAuthState()
-	if _, err := state.ResolveUser(c.GetIdentity()); state.IsEnabled && (err != nil || string(owner) != string(c.Name)) {
+	isOwner, state := string(scanner.ReadBytes()) == string(c.Name), m.GetAuthState()
+	switch _, err := state.ResolveUser(c.GetIdentity()); {
+	case !state.IsEnabled:
+	case !isOwner && len(c.Name) > 0 && m.GetVersion() >= VersionCoordination:
+		return Result{Err: errNumberTaken}
+	case encoded[0] == ownedOutcomeMarker && (err != nil || !isOwner):
 		return Result{Err: outcome.ErrResponseWithheld}
 	}
 	return m.decodeOutcome(scanner.Remaining)

@@ -19,7 +19,7 @@ var errMalformedImage = errors.New("the records of lock calls are malformed")
 //	last registration
 //	key count | for each: token, length, key
 //	abandoned token count | each token
-//	for each process: length, secret | member ID | registration | highest left number | stop revision |
+//	for each process: length, ID | member ID | registration | highest left number | stop revision |
 //	                  call count | for each: number, token
 //
 // The idle processes come first and the stopped ones last, both in their order.
@@ -55,7 +55,7 @@ func appendNumbers(data []byte, numbers ...uint64) []byte {
 }
 
 func (p *process) appendImage(data []byte) []byte {
-	data = protowire.AppendBytes(data, p.secret[:])
+	data = protowire.AppendBytes(data, p.processID[:])
 	data = appendNumbers(data, p.memberID, p.registration, p.maxLeftNumber, uint64(p.stopRevision), uint64(p.calls.Len()))
 	for element := p.calls.Front(); element != nil; element = element.Next() {
 		encoded := element.Value.(*call)
@@ -94,13 +94,13 @@ func DecodeTable(data []byte) (*Table, error) {
 }
 
 func (t *Table) decodeProcess(scanner *wire.Scanner) (isValid bool) {
-	secret, isValid := ParseSecret(scanner.ReadBytes())
-	p := &process{secret: secret}
+	processID, isValid := ParseProcessID(scanner.ReadBytes())
+	p := &process{processID: processID}
 	p.memberID = scanner.ReadVarint()
 	p.registration = scanner.ReadVarint()
 	p.maxLeftNumber = scanner.ReadVarint()
 	p.stopRevision = int64(scanner.ReadVarint())
-	if !isValid || p.stopRevision == 0 && t.HasProcess(secret) {
+	if !isValid || p.stopRevision == 0 && t.HasProcess(processID) {
 		return false
 	}
 	t.addProcess(p)
@@ -115,8 +115,8 @@ func (t *Table) decodeProcess(scanner *wire.Scanner) (isValid bool) {
 	return true
 }
 
-// ParseSecret returns false if data has another length than a Secret.
-func ParseSecret(data []byte) (secret Secret, isValid bool) {
-	copy(secret[:], data)
-	return secret, len(data) == len(secret)
+// ParseProcessID returns false if data has another length than a ProcessID.
+func ParseProcessID(data []byte) (processID ProcessID, isValid bool) {
+	copy(processID[:], data)
+	return processID, len(data) == len(processID)
 }

@@ -24,8 +24,8 @@ const (
 	maxIdleProcessCount = 1 << 16
 )
 
-// Secret identifies one run of a replica or proxy. Whoever knows it may end that process's calls.
-type Secret [16]byte
+// ProcessID identifies one run of a replica or proxy. It is derived from a Secret.
+type ProcessID [16]byte
 
 // Key is one incarnation of a contender's key.
 type Key struct {
@@ -38,8 +38,8 @@ type Key struct {
 type GrantCheck func(key Key, revision int64) bool
 
 type process struct {
-	secret   Secret
-	memberID uint64
+	processID ProcessID
+	memberID  uint64
 	// registration is unique in the cluster's history.
 	registration uint64
 	// maxLeftNumber is the highest call number that has left.
@@ -70,7 +70,7 @@ type keyRecord struct {
 // Table is replicated state.
 type Table struct {
 	// processes holds the running ones.
-	processes map[Secret]*process
+	processes map[ProcessID]*process
 	// idleProcesses holds each running *process without a call, in the order of eviction.
 	idleProcesses list.List
 	// stoppedProcesses and abandonedTokens are the backlog of TakeAbandonedKeys.
@@ -87,7 +87,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{processes: map[Secret]*process{}, records: map[int64]*keyRecord{}}
+	return &Table{processes: map[ProcessID]*process{}, records: map[int64]*keyRecord{}}
 }
 
 func hashNumbers(numbers ...uint64) uint64 {
@@ -99,7 +99,7 @@ func hashNumbers(numbers ...uint64) uint64 {
 }
 
 func (p *process) computeHash() uint64 {
-	return hashNumbers(xxh3.Hash(p.secret[:]), p.memberID, p.registration, p.maxLeftNumber, uint64(p.stopRevision))
+	return hashNumbers(xxh3.Hash(p.processID[:]), p.memberID, p.registration, p.maxLeftNumber, uint64(p.stopRevision))
 }
 
 func (c *call) computeHash() uint64 {
@@ -115,30 +115,30 @@ func (t *Table) GetHash() uint64 {
 func (t *Table) GetRecordCount() int { return len(t.records) }
 
 // HasProcess reports whether the process is registered and running.
-func (t *Table) HasProcess(secret Secret) bool { return t.processes[secret] != nil }
+func (t *Table) HasProcess(processID ProcessID) bool { return t.processes[processID] != nil }
 
 // ListProcesses returns the running processes of a member, the oldest first.
-func (t *Table) ListProcesses(memberID uint64) []Secret {
-	var secrets []Secret
-	for secret, p := range t.processes {
+func (t *Table) ListProcesses(memberID uint64) []ProcessID {
+	var processIDs []ProcessID
+	for processID, p := range t.processes {
 		if p.memberID == memberID {
-			secrets = append(secrets, secret)
+			processIDs = append(processIDs, processID)
 		}
 	}
-	slices.SortFunc(secrets, func(left, right Secret) int {
+	slices.SortFunc(processIDs, func(left, right ProcessID) int {
 		return cmp.Compare(t.processes[left].registration, t.processes[right].registration)
 	})
-	return secrets
+	return processIDs
 }
 
 // AdmitCall reports whether a call may be recorded, and returns the registration that the process's calls must name.
 // It registers an unknown process. A delayed call of a stopped or evicted process names an earlier registration,
 // so neither needs a tombstone.
-func (t *Table) AdmitCall(secret Secret, memberID, registration, number uint64) (current uint64, isAdmitted bool) {
-	p := t.processes[secret]
+func (t *Table) AdmitCall(processID ProcessID, memberID, registration, number uint64) (current uint64, isAdmitted bool) {
+	p := t.processes[processID]
 	if p == nil {
 		t.lastRegistration++
-		t.addProcess(&process{secret: secret, memberID: memberID, registration: t.lastRegistration})
+		t.addProcess(&process{processID: processID, memberID: memberID, registration: t.lastRegistration})
 		if t.idleProcesses.Len() > maxIdleProcessCount {
 			t.removeRunningProcess(t.idleProcesses.Front().Value.(*process))
 		}
@@ -153,13 +153,13 @@ func (t *Table) addProcess(p *process) {
 		t.stoppedProcesses = append(t.stoppedProcesses, p)
 		return
 	}
-	t.processes[p.secret] = p
+	t.processes[p.processID] = p
 	p.idleElement = t.idleProcesses.PushBack(p)
 }
 
 func (t *Table) removeRunningProcess(p *process) {
 	t.hash -= p.computeHash()
-	delete(t.processes, p.secret)
+	delete(t.processes, p.processID)
 	t.markProcessBusy(p)
 }
 
@@ -171,8 +171,8 @@ func (t *Table) markProcessBusy(p *process) {
 }
 
 // AddCreator records an admitted call that has created key.
-func (t *Table) AddCreator(secret Secret, number uint64, key Key) {
-	t.addCall(t.processes[secret], number, t.addRecord(key))
+func (t *Table) AddCreator(processID ProcessID, number uint64, key Key) {
+	t.addCall(t.processes[processID], number, t.addRecord(key))
 }
 
 func (t *Table) addRecord(key Key) *keyRecord {
@@ -202,9 +202,9 @@ func (t *Table) CanAddSharer(token int64) bool {
 }
 
 // AddSharer records an admitted call on an existing key, unless that has no record.
-func (t *Table) AddSharer(secret Secret, number uint64, token int64) {
+func (t *Table) AddSharer(processID ProcessID, number uint64, token int64) {
 	if record := t.records[token]; record != nil {
-		t.addCall(t.processes[secret], number, record)
+		t.addCall(t.processes[processID], number, record)
 	}
 }
 
@@ -252,8 +252,8 @@ func (t *Table) RemoveRecord(token int64) {
 }
 
 // LeaveCalls removes failed calls, and rejects those of their numbers that have not arrived yet.
-func (t *Table) LeaveCalls(secret Secret, numbers []uint64) {
-	p := t.processes[secret]
+func (t *Table) LeaveCalls(processID ProcessID, numbers []uint64) {
+	p := t.processes[processID]
 	if p == nil {
 		return
 	}
@@ -283,8 +283,8 @@ func (t *Table) addAbandonedToken(token int64) {
 
 // StopProcess makes all calls of a dead process leave, except from the keys that had been granted at revision,
 // which is the current one. Their callers may hold those locks. TakeAbandonedKeys does the work.
-func (t *Table) StopProcess(secret Secret, revision int64) {
-	if p := t.processes[secret]; p != nil {
+func (t *Table) StopProcess(processID ProcessID, revision int64) {
+	if p := t.processes[processID]; p != nil {
 		t.removeRunningProcess(p)
 		p.stopRevision = revision
 		t.addProcess(p)

@@ -6,18 +6,18 @@ import (
 	"testing"
 )
 
-func newSecret(number int) (secret Secret) {
-	binary.LittleEndian.PutUint64(secret[:], uint64(number))
-	return secret
+func newProcessID(number int) (processID ProcessID) {
+	binary.LittleEndian.PutUint64(processID[:], uint64(number))
+	return processID
 }
 
 func TestOnlyIdleProcessesAreEvicted(t *testing.T) {
-	table, busy, idle := NewTable(), newSecret(1), newSecret(2)
+	table, busy, idle := NewTable(), newProcessID(1), newProcessID(2)
 	table.AdmitCall(busy, 0, 0, 1)
 	table.AddCreator(busy, 2, Key{"a/1", 5})
 	idleRegistration, _ := table.AdmitCall(idle, 0, 0, 1)
 	for number := range maxIdleProcessCount {
-		table.AdmitCall(newSecret(3+number), 0, 0, 1)
+		table.AdmitCall(newProcessID(3+number), 0, 0, 1)
 	}
 	if !table.HasProcess(busy) || table.HasProcess(idle) || len(table.processes) != maxIdleProcessCount+1 {
 		t.Fatalf("%d processes remain, expected the busy one and the %d newest", len(table.processes), maxIdleProcessCount)
@@ -32,11 +32,11 @@ func TestOnlyIdleProcessesAreEvicted(t *testing.T) {
 func FuzzDecodeTable(f *testing.F) {
 	table := NewTable()
 	for number := range 3 {
-		table.AdmitCall(newSecret(number), 1, 0, 1)
-		table.AddCreator(newSecret(number), 2, Key{"a/1", int64(number + 2)})
+		table.AdmitCall(newProcessID(number), 1, 0, 1)
+		table.AddCreator(newProcessID(number), 2, Key{"a/1", int64(number + 2)})
 	}
-	table.LeaveCalls(newSecret(0), []uint64{2})
-	table.StopProcess(newSecret(1), 9)
+	table.LeaveCalls(newProcessID(0), []uint64{2})
+	table.StopProcess(newProcessID(1), 9)
 	f.Add(table.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := DecodeTable(data)

@@ -31,8 +31,8 @@ type JoinRequest struct {
 	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// An existing key keeps its value.
 	KeepsValue bool `protobuf:"varint,4,opt,name=keeps_value,json=keepsValue,proto3" json:"keeps_value,omitempty"`
-	// 16 random bytes that identify the process.
-	ProcessSecret []byte `protobuf:"bytes,5,opt,name=process_secret,json=processSecret,proto3" json:"process_secret,omitempty"`
+	// The first 16 bytes of the SHA-256 hash of the process's secret.
+	ProcessId []byte `protobuf:"bytes,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The process's member, or 0 for a proxy.
 	MemberId uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The registration of the latest JoinResponse. Any other one, as that of a stopped process, writes no key.
@@ -101,9 +101,9 @@ func (x *JoinRequest) GetKeepsValue() bool {
 	return false
 }
 
-func (x *JoinRequest) GetProcessSecret() []byte {
+func (x *JoinRequest) GetProcessId() []byte {
 	if x != nil {
-		return x.ProcessSecret
+		return x.ProcessId
 	}
 	return nil
 }
@@ -199,11 +199,14 @@ func (x *JoinResponse) GetIsGranted() bool {
 }
 
 type LeaveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ProcessSecret []byte                 `protobuf:"bytes,1,opt,name=process_secret,json=processSecret,proto3" json:"process_secret,omitempty"`
-	CallNumbers   []uint64               `protobuf:"varint,2,rep,packed,name=call_numbers,json=callNumbers,proto3" json:"call_numbers,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica sets it in place of process_secret, which must not reach the log.
+	ProcessId   []byte   `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	CallNumbers []uint64 `protobuf:"varint,2,rep,packed,name=call_numbers,json=callNumbers,proto3" json:"call_numbers,omitempty"`
 	// The process has died. Its other calls leave too, but the keys that have been granted stay.
-	StopsProcess  bool `protobuf:"varint,3,opt,name=stops_process,json=stopsProcess,proto3" json:"stops_process,omitempty"`
+	StopsProcess bool `protobuf:"varint,3,opt,name=stops_process,json=stopsProcess,proto3" json:"stops_process,omitempty"`
+	// 16 random bytes.
+	ProcessSecret []byte `protobuf:"bytes,4,opt,name=process_secret,json=processSecret,proto3" json:"process_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,9 +241,9 @@ func (*LeaveRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_lockcallpb_lock_calls_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *LeaveRequest) GetProcessSecret() []byte {
+func (x *LeaveRequest) GetProcessId() []byte {
 	if x != nil {
-		return x.ProcessSecret
+		return x.ProcessId
 	}
 	return nil
 }
@@ -257,6 +260,13 @@ func (x *LeaveRequest) GetStopsProcess() bool {
 		return x.StopsProcess
 	}
 	return false
+}
+
+func (x *LeaveRequest) GetProcessSecret() []byte {
+	if x != nil {
+		return x.ProcessSecret
+	}
+	return nil
 }
 
 type LeaveResponse struct {
@@ -300,14 +310,15 @@ var File_internal_wire_lockcallpb_lock_calls_proto protoreflect.FileDescriptor
 const file_internal_wire_lockcallpb_lock_calls_proto_rawDesc = "" +
 	"\n" +
 	")internal/wire/lockcallpb/lock_calls.proto\x12\n" +
-	"quorate.v1\x1a%api/coordinationpb/coordination.proto\"\xf7\x01\n" +
+	"quorate.v1\x1a%api/coordinationpb/coordination.proto\"\xef\x01\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1f\n" +
 	"\vkeeps_value\x18\x04 \x01(\bR\n" +
-	"keepsValue\x12%\n" +
-	"\x0eprocess_secret\x18\x05 \x01(\fR\rprocessSecret\x12\x1b\n" +
+	"keepsValue\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x05 \x01(\fR\tprocessId\x12\x1b\n" +
 	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\x12\"\n" +
 	"\fregistration\x18\a \x01(\x04R\fregistration\x12\x1f\n" +
 	"\vcall_number\x18\b \x01(\x04R\n" +
@@ -317,11 +328,13 @@ const file_internal_wire_lockcallpb_lock_calls_proto_rawDesc = "" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x03R\x05token\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"}\n" +
-	"\fLeaveRequest\x12%\n" +
-	"\x0eprocess_secret\x18\x01 \x01(\fR\rprocessSecret\x12!\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\x9c\x01\n" +
+	"\fLeaveRequest\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\fR\tprocessId\x12!\n" +
 	"\fcall_numbers\x18\x02 \x03(\x04R\vcallNumbers\x12#\n" +
-	"\rstops_process\x18\x03 \x01(\bR\fstopsProcess\"\x0f\n" +
+	"\rstops_process\x18\x03 \x01(\bR\fstopsProcess\x12%\n" +
+	"\x0eprocess_secret\x18\x04 \x01(\fR\rprocessSecret\"\x0f\n" +
 	"\rLeaveResponse2\x84\x01\n" +
 	"\tLockCalls\x129\n" +
 	"\x04Join\x12\x17.quorate.v1.JoinRequest\x1a\x18.quorate.v1.JoinResponse\x12<\n" +
