@@ -24,6 +24,16 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 So a base holds them, and the log has their secrets anyway. The signing key, which gives root, stays out: the replica replaces it in the base and in the entry that set it.
 That costs a decompression and a search of each entry, only with auth.
 
+We first assumed that those secrets could only make calls fail. Both could do more:
+
+| Secret | What the reader of an archive could do | Fix |
+|---|---|---|
+| Of lock calls | Send `Leave` for a call that had succeeded, which deletes a holder's key | The log and the state have only its hash |
+| Of a session | Grant a lease, which needs no permission, under a proxy's next number. The proxy's write then got that stored success, and never ran | A stored success names its user, and another user's write gets an unknown outcome |
+
+A hash of the session's secret would also prevent the failures, but the sessions that began at cluster version 4 have the plain one in the log.
+A write whose credentials are invalid has no user, and still gets a stored success, because its token may have expired between two copies.
+
 **Verification** compares the replayed state with the hashes that the replicas log every 5 s. With auth the hash covers the signing key.
 It then differs by a constant per auth version, which the first checkpoint gives, so only the later ones are verified.
 

@@ -10,7 +10,7 @@ thousands of waiters left keys behind. A call also had several goroutines and tw
 - `Join` creates or shares the key, and records the call on it (`state/lockcall`). `Leave` removes calls. Apply deletes a key when its last call has left.
 - **A success writes nothing.** The call just never leaves, which keeps the key from every other call's failure. So a handover is one commit.
 - A key has a record only if a call created it. A stock transaction or a put changes its `CreatorID`, after which no failed call deletes it.
-- `Leave` carries the process's random secret instead of the caller's credentials, which may have ended. Backups omit the secrets.
+- `Leave` carries the process's random secret instead of the caller's credentials, which may have ended. The log has only its hash.
 - The death of a process is established, never timed. A replica drops its member's earlier processes after its first read barrier, and the entry that removes a member does so too.
   A proxy holds a `flock` on a file with its secret, so its successor learns of its death from the kernel, also long after `--replace`.
 - A waiter is a state machine on the raw handlers of its process, with one watch of its own key under its own credentials. `Coordination.Wait` is the same without `Join` and `Leave`.

@@ -13,7 +13,7 @@ import (
 	"quorate/internal/service/lock/layout"
 )
 
-// successorSuffix follows a lock's name in the key by which `lock --adopt` tells `lock --transfer` its lease.
+// successorSuffix follows a lock's name in the key by which lock --adopt tells `lock --transfer` its lease.
 const successorSuffix = "/successor"
 
 // resourceOptions holds the flags that say what `lock` takes, and from whom.

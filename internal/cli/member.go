@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/transport/netaddr"
+	"quorate/internal/wire"
 )
 
 // memberAction is the body of a member command. The member list is printed after it.
@@ -179,7 +180,9 @@ func convertMember(member *pb.Member) memberJSON {
 		ID: formatID(member.ID), Name: member.Name, Role: roleVoter,
 		PeerAddress: getFirstAddress(member.PeerURLs), ClientAddress: getFirstAddress(member.ClientURLs),
 	}
-	if member.IsLearner {
+	if wire.IsSpareMember(member.ProtoReflect().GetUnknown()) {
+		converted.Role = "spare"
+	} else if member.IsLearner {
 		converted.Role = "learner"
 	}
 	return converted

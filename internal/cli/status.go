@@ -128,9 +128,6 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.Problems = []string{"unreachable: " + status.Convert(err).Message()}
 				row.Tasks = requestTasks(ctx, admin.client, member)
 			}
-			if row.IsSpare() {
-				row.Role = "spare"
-			}
 			if row.isStarting() {
 				row.Problems = []string{"not serving yet"}
 			}

@@ -128,6 +128,8 @@ func TestRestoreToTimeStartsCluster(t *testing.T) {
 	requireErrorText(t, err, "the archive ends earlier")
 	_, err = restoreKeys(t, location, "--to-time", "1h")
 	requireErrorText(t, err, "the archive starts later")
+	firstTime := archive.FormatTime(verifyArchive(t, location).Intervals[0].FirstTime)
+	testutil.RequireResult(restoreKeys(t, location, "--to-time", firstTime))(t)
 	_, err = restoreKeys(t, location, "--to-revision", strconv.FormatInt(lastRevision+1, 10))
 	requireErrorText(t, err, fmt.Sprintf("the archive ends earlier, at revision %d", lastRevision))
 

@@ -37,6 +37,7 @@ func TestSpareReplacesDestroyedLeaderBehindProxies(t *testing.T) {
 	getMetrics := func() string { return string(spare.FetchPage("/metrics")) }
 	waitForOutput(t, "; 1 spare", getStatus)
 	waitForOutput(t, "quorate_cluster_spares 1", getMetrics)
+	requireOutput(t, " spare ", cluster.RunQuorate, "member", "list", "--endpoints", hostProxy.ClientAddress)
 
 	load := &checkedLoad{t: t, Recorder: testutil.RequireResult(audit.StartRecorder(audit.Config{
 		Replicas: []string{hostProxy.ClientAddress, rackProxy.ClientAddress}, BalancesAllClients: true,

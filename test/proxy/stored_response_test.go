@@ -84,11 +84,11 @@ func TestWriteIsNotAcknowledgedWithOutcomeOfOtherUser(t *testing.T) {
 	exchangeMessage := newMessageExchanger(t, client.ActiveConnection())
 	registration := exchangeMessage(token, []byte{byte(batchrpc.KindRegister), 0}, (&wire.Registration{Secret: 7}).Encode())
 	number := wire.WriteNumber{SessionID: uint64(registration[len(registration)-1]), Secret: 7}
-	header := wire.AppendWriteNumber([]byte{byte(batchrpc.KindTxn), 0}, number)
-	// An empty transaction needs no permission.
-	exchangeMessage(otherToken, header, nil)
-	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key")}}}
-	body := testutil.RequireResult(proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{put}}))(t)
+	// A lease needs no permission.
+	header := wire.AppendWriteNumber([]byte{byte(batchrpc.KindGrant), 0}, number)
+	exchangeMessage(otherToken, header, testutil.RequireResult(proto.Marshal(&pb.LeaseGrantRequest{TTL: 60}))(t))
+	header[0] = byte(batchrpc.KindPut)
+	body := testutil.RequireResult(proto.Marshal(&pb.PutRequest{Key: []byte("key")}))(t)
 	if response := exchangeMessage(token, header, body); !bytes.Contains(response, []byte("another user has used its number")) {
 		t.Errorf("the write that was not executed returned %q, expected an unknown outcome", response)
 	}

@@ -38,6 +38,9 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 		r.moveToSite(u.endpointState)
 		return nil
 	case r.ClusterID == 0:
+	case u.clusterID == r.FormerClusterID:
+		return fmt.Errorf("the upstream belongs to cluster %x, which cluster %x has replaced; "+
+			"stop its replicas, because both clusters grant the same locks", u.clusterID, r.ClusterID)
 	case !slices.Contains(status.AncestorIDs, r.ClusterID):
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x or one that was restored from it; "+
 			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)

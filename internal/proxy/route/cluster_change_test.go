@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,9 @@ func TestStandbySiteIsFollowedOnlyAfterLossOfOwnSite(t *testing.T) {
 	w.runFor(time.Minute)
 	if p.ClusterID != 2 || w.findServer(p.Active) != w.servers[3] {
 		t.Fatalf("the proxy has cluster %d and the upstream %v, expected the promoted standby", p.ClusterID, p.Active)
+	}
+	if err := p.checkCluster(&Upstream{endpointState: &endpointState{clusterID: 1}}, &batchrpc.Status{}); err == nil || !strings.Contains(err.Error(), "stop its replicas") {
+		t.Errorf("the former cluster is refused with %v, expected the advice to stop it", err)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // ClusterOptions tells which ports use TLS. Members store addresses without a scheme, so
@@ -104,13 +105,17 @@ func formatURLs(address string, hasTLS bool) []string {
 }
 
 func (s *clusterService) convertMember(member raft.Member) *pb.Member {
-	return &pb.Member{
+	converted := &pb.Member{
 		ID:         uint64(member.ID),
 		Name:       member.Name,
 		PeerURLs:   formatURLs(member.PeerAddress, s.options.HasPeerTLS),
 		ClientURLs: formatURLs(member.ClientAddress, s.options.HasClientTLS),
 		IsLearner:  member.IsLearner,
 	}
+	if member.IsSpare() {
+		converted.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.SpareField, 1))
+	}
+	return converted
 }
 
 func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member {

@@ -16,8 +16,9 @@ type RestorePoint struct {
 	Time     time.Time
 }
 
+// precedesBase uses the precision of FormatTime, so that the printed time of a base selects it.
 func (p RestorePoint) precedesBase(base Base) bool {
-	return (p.Revision != 0 && p.Revision < base.Revision) || (!p.Time.IsZero() && p.Time.Before(base.Time))
+	return (p.Revision != 0 && p.Revision < base.Revision) || (!p.Time.IsZero() && p.Time.Before(base.Time.Truncate(time.Millisecond)))
 }
 
 // LoadState returns a follower at point. Its revision exceeds point.Revision only if the command or the expiry of that
