@@ -57,8 +57,21 @@ With `--topology deployed` and 40 workers per host:
 
 Merging saves the upper tiers' work. It does not help where 75 hosts share three saturated cores, which no proxy can see. The lost leases there led to the rounds.
 
+## A whole machine
+
+32 quiet cores: ten for five replicas, six for the proxies, and the rest for two generator processes. Three alternating runs each. All 6,000 clients got their list in every run.
+
+| Topology | Build | The last after, s | Timeouts |
+|---|---|---|---|
+| `direct` | | 4.6, 4.3, 3.9 | 0, 0, 0 |
+| `deployed` | `d507a100` | 6.2, 4.6, 5.1 | 782, 0, 0 |
+| | Calls join a list until it is sent, and stay merged after a failure | 4.6, 4.8, 4.4 | 0, 0, 0 |
+
+The ranges overlap. On seven busy cores with 4,000 workers, that change took the refusals from 578 to none, in one run each.
+An earlier 12 s through proxies had 4 to 10 cores of steal, and the proxies shared the generator's cores. The direct run had failed because one process cannot open 30,000 connections. The generator now says so.
+
 ## What remains
 
-- The targets of 6,000 direct clients in 12 s and 60,000 through proxies in 15 s have not been run on a whole machine. The second moves 84 GB into the workers.
+- The target of 60,000 clients through proxies in 15 s does not fit one machine. etcd's client needs about 9 ms to receive and decode a list, which is 36 cores for 15 s, and 3,000 host proxies take about 40 MiB each.
 - A group's evaluation waits for a core in the turn of its first caller. A client with many queued reads can so delay others' identical ones.
 - Only `Range` is shared, up to 32 MiB. Read-only transactions and `RangeStream` gain only the order of time slices.

@@ -47,6 +47,17 @@ Change 3 delayed the watches, and no run showed that it helps renewals: the poll
 **Both targets are still missed.** After a death, under 0.1% of the renewals passed 70% of the TTL, and the watches took 4 s instead of 3. A restart of all was not run with changes 1 and 2 alone.
 There the start alone outlasts the 4 s, and the generator is near its limit too: it used 14 of its 17 cores, and dials again whenever a starting replica ends a stream.
 
+## A later measurement
+
+One run each, with changes 1 and 2 and the generator's resending and backoff, on the same 32 cores without steal:
+
+| 600,000 workers | Leases lost | Renewals, p99 / max | Watches, p50 / max |
+|---|---|---|---|
+| A replica dies | 225,231 | 15.0 / 23.9 | 7.7 / 25.7 |
+| All restart, and serve after 6.3 s | 107,688 | 13.1 / 21.5 | 10.2 / 21.5 |
+
+So the earlier run without a loss does not show that a death is safe at this load. The four survivors were saturated, and 4 s after the death the generator found them frozen and moved 21,000 more hosts.
+
 ## Not built
 
 **TLS resumption.** A handshake costs a replica about 0.6 ms: 35% for the key exchange, 34% for the client's certificate, 11% for the signature and 8% for reading the files.
