@@ -197,6 +197,24 @@ func TestPromotionNamesDamagedSegment(t *testing.T) {
 	}
 }
 
+func TestPromotionIsRefusedWithoutArchive(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := filepath.Join(t.TempDir(), "archive")
+	archiver := startArchiver(t, c, location)
+	revision := putAndArchive(t, c, location, "key")
+	archiver.Stop()
+	c.Replicas[0].Kill()
+	standby := startStandby(t, location, 1).Replicas[0]
+	waitForStandby(t, standby, revision)
+	waitForStandbyStatus(t, standby, func(status archive.StandbyStatus) bool { return status.Problem == "" })
+	testutil.RequireNoError(t, os.Rename(location, location+".unmounted"))
+	_, err := runStandbyCommand(standby, "promote")
+	requireErrorText(t, err, "head.json is missing", "--accept-data-loss")
+	testutil.RequireNoError(t, os.Rename(location+".unmounted", location))
+	testutil.RequireResult(runStandbyCommand(standby, "promote"))(t)
+}
+
 func TestStandbyChecksItsFlagsAtStart(t *testing.T) {
 	t.Parallel()
 	_, err := cluster.RunQuorate("serve", "--standby-of", t.TempDir(), "--data-dir", t.TempDir(), "--cert-file", "absent", "--key-file", "absent")
