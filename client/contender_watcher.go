@@ -110,7 +110,11 @@ func (w *contenderWatcher) removeLockLocked(l *Lock) {
 		return
 	}
 	l.watchID = 0
-	if _, hasIdleWatch := w.idleWatchIDs[watch.watchedKey]; hasIdleWatch || !watch.isCreated || l.slot == nil {
+	_, hasIdleWatch := w.idleWatchIDs[watch.watchedKey]
+	// An idle watch also delivers the key's deletion and its next creation. The handovers of a single name are too few
+	// for the saving to matter, so they keep their one event per grant (journal/watch-reuse.md).
+	hasOtherNames := len(w.client.leases.occupiedSlots) > len(l.names)
+	if hasIdleWatch || !hasOtherNames || !watch.isCreated || l.slot == nil {
 		w.cancelWatchLocked(id)
 		return
 	}

@@ -39,7 +39,8 @@
 //   - A deletion of the key, or a revocation of its lease. Cause of the context's end: ErrLockLost or ErrLeaseEnded.
 //     The next holder starts: At once.
 //
-// A lock's watch lasts 0.2 s beyond its release, and the client's next lock of that name takes it over.
+// While a client holds or awaits other names, a lock's watch lasts 0.2 s beyond its release, and the client's next lock
+// of that name takes it over. Such a grant costs three events instead of one, but no creation and no cancellation.
 //
 // At a server's limit of watches, a holder lists its lease's locks twice a second, and a call that has to wait fails
 // with that limit's error.

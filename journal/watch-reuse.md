@@ -33,6 +33,17 @@ and give its events to the contender that takes it over.
 **The price.** A kept watch also delivers the key's deletion and its next creation, so a client that loops on one name gets three events per grant instead of one.
 With `--skew`, each acquisition draws another name: it gains nothing, gets two events, and costs about 4% more. Only a subscription per lease would help such a load. It was not measured through proxies.
 
+**One name keeps one event.** The handovers of one lock must cost one event, and are too few to saturate a proxy. So the Go package and the lean client keep a watch only while they hold or await another name.
+The length of the wait cannot decide: it is about a second both with 1,000 waiters and with 8,000 locks. Omitting a lease's own events needs a mark on tombstones and a filter in every tier.
+Python still keeps every watch, and processes that each loop on one of many names gain nothing. These runs had seven cores of a busy machine, one run each for one lock and two for the others:
+
+| | Every watch is kept | Only beside other names |
+|---|---|---|
+| One lock, 1,000 waiters of the package, direct: events per grant, handovers/s | 2.93, 805 | 0.99, 712 |
+| Deployed | 2.94, 736 | 0.98, 717 |
+| 2,000 locks of 7 waiters, deployed: events per grant | 2.83, 2.87 | 2.86, 2.90 |
+| µs per grant in the proxies | 131, 129 | 132, 127 |
+
 ## What stands in the way
 
 - **60 µs directly.** The bound above is 92. In a profile of the former build at 105 µs, three applies take 30% of the samples, socket calls 15%, and consensus and storage 16%. The same replicas take 50 µs behind a proxy, whose batches are six times as large.

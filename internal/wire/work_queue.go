@@ -3,6 +3,8 @@ package wire
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // MaxSubmittedItems limits the items of one SubmitRequest.
@@ -203,5 +205,10 @@ func decodeFence(compare *Compare, message []byte) error {
 			compare.Number = int64(reader.Varint)
 		}
 	}
-	return reader.GetError()
+	if err := reader.GetError(); err != nil || compare.Number > 0 {
+		return err
+	}
+	// A missing key has the create revision 0, so that token would pass exactly when the lock is not held.
+	return status.Errorf(codes.InvalidArgument, "quorate: the fence of key %.256q has token %d, expected a positive number",
+		compare.Key, compare.Number)
 }

@@ -49,6 +49,8 @@ func TestNextContenderTakesOverIdleWatchWithItsEvents(t *testing.T) {
 		return forwardCall(stream)
 	})
 	waiter := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute})
+	changes <- func() {}
+	otherLock := testutil.RequireResult(waiter.Lock(f.ctx, f.name+"-other"))(t)
 	for round, reuseCount := 0, 0; reuseCount < minReuseCount; round++ {
 		holder := testutil.RequireResult(f.store.Lock(f.ctx, f.name))(t)
 		previousRequestCount := watchRequestCount.Load()
@@ -65,6 +67,35 @@ func TestNextContenderTakesOverIdleWatchWithItsEvents(t *testing.T) {
 			reuseCount++
 		}
 	}
+	testutil.RequireNoError(t, otherLock.Unlock())
 	// The last request cancels the idle watch.
 	testutil.WaitUntil(t, "each creation has a cancellation", func() bool { return watchRequestCount.Load()%2 == 0 })
+}
+
+// An idle watch would add two events to each grant.
+func TestClientWithOneNameCreatesWatchForEachWait(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	var watchRequestCount atomic.Int32
+	endpoint := startRelay(t, f.stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+		if method == etcdserverpb.Watch_Watch_FullMethodName {
+			stream = requestCounter{stream, &watchRequestCount}
+		}
+		return forwardCall(stream)
+	})
+	waiter := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: 10 * time.Minute})
+	for round := range int32(4) {
+		holder := testutil.RequireResult(f.store.Lock(f.ctx, f.name))(t)
+		result := make(chan error, 1)
+		go func() {
+			lock, err := waiter.Lock(f.ctx, f.name)
+			if err == nil {
+				err = lock.Unlock()
+			}
+			result <- err
+		}()
+		testutil.WaitUntil(t, "the wait has a new watch", func() bool { return watchRequestCount.Load() == 2*round+1 })
+		testutil.RequireNoError(t, holder.Unlock())
+		testutil.RequireNoError(t, <-result)
+	}
 }

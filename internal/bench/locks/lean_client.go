@@ -195,3 +195,12 @@ func (r *renewalStream) HandleMessage(message []byte) {
 	delete(r.pending, response.LeaseID)
 	renewal.lease.handleRenewal(response, renewal.sendTime)
 }
+
+// releaseWatch retains watch only if the client has contenders for other names, as package client does.
+func (l *leanClient) releaseWatch(watch *keyWatch) {
+	if len(l.pool.usage) > 1 {
+		l.watches.retainWatch(watch)
+	} else {
+		l.watches.cancelWatch(watch)
+	}
+}

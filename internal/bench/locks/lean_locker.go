@@ -71,7 +71,7 @@ func (l *leanLocker) encodeAcquire() driver.Method {
 func (l *leanLocker) startRelease() {
 	l.expectsGranted = l.state == holdingKey
 	l.state = sendingRelease
-	l.client.watches.retainWatch(&l.watch)
+	l.client.releaseWatch(&l.watch)
 	l.HandleTimer(0)
 }
 

@@ -100,7 +100,7 @@ func (l *leanWorker) cancelWait() {
 	if l.state == watchingKey {
 		l.queue.items.hasUnseenClaims.Store(true)
 		l.state = sendingRelease
-		l.client.watches.retainWatch(&l.watch)
+		l.client.releaseWatch(&l.watch)
 		l.HandleTimer(0)
 	}
 }
@@ -214,7 +214,7 @@ func (l *leanWorker) handleCutoff() { l.cancelWait() }
 
 func (l *leanWorker) exitQueue(shouldRejoin bool) {
 	l.state = exited
-	l.client.watches.retainWatch(&l.watch)
+	l.client.releaseWatch(&l.watch)
 	l.client.pool.returnLease(l.slot, l.queue.name)
 	if shouldRejoin && l.queue.waitCtx.Err() == nil {
 		l.client.shard.ScheduleRetry(driver.TimerFunc(func(time.Duration) { l.startWork() }))

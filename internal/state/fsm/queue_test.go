@@ -171,8 +171,12 @@ func TestInvalidQueueRequestsAreRefusedBeforeTheirProposal(t *testing.T) {
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.MaxAttempts = -1 }),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.Fences = []*coordinationpb.Fence{{Token: 1}} }),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) {
-			r.Fences = slices.Repeat([]*coordinationpb.Fence{{Key: []byte("a")}}, 129)
+			r.Fences = slices.Repeat([]*coordinationpb.Fence{{Key: []byte("a"), Token: 1}}, 129)
 		}),
+		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.Fences = []*coordinationpb.Fence{{Key: []byte("a")}} }),
+		&coordinationpb.CompleteRequest{
+			Key: []byte("q/1"), Lease: 1, Token: 1, ItemRevision: 1, Fences: []*coordinationpb.Fence{{Key: []byte("a")}},
+		},
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.DeadLetterPrefix = []byte("q/") }),
 		changeSubmit(func(r *coordinationpb.SubmitRequest) { r.DeadLetterPrefix = []byte("q/items/dead-") }),
 		buildComplete(&coordinationpb.Contender{Key: []byte("q/1"), Lease: 1, Token: 1}, 0),
