@@ -71,6 +71,8 @@ The data grows with the workers, by 2 KB each. A replica takes about 6 KB per wo
 Before the change, some watches stayed 6 to 8 s behind for 25 s after the restart, although requests had recovered. That did not recur, also not when 7,500 workers moved at once.
 Its cause is unknown, and a proxy that is killed or replaced still moves all its watches at once.
 
+With all changes, 30 minutes with 20,000 workers on five cores had no bad second, no error and no lost lease or lock. The slowest request took about 0.2 s, and the largest replica 540 MiB.
+
 ## Large feeds moved with the reads
 
 The first run with a million workers, on separate machines, had 22 bad seconds in the 48 before any fault. Each rack proxy changed its upstream every 5 to 10 s.

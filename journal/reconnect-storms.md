@@ -58,6 +58,16 @@ One run each, with changes 1 and 2 and the generator's resending and backoff, on
 
 So the earlier run without a loss does not show that a death is safe at this load. The four survivors were saturated, and 4 s after the death the generator found them frozen and moved 21,000 more hosts.
 
+Three more runs of a death, one each, lost no lease:
+
+| Replicas | Generator | Hosts that moved | Renewals, max | Watches, max |
+|---|---|---|---|---|
+| `d507a100` | `d507a100` | 3,983 | 2.6 | 2.8 |
+| `b710fdb8` | `d507a100` | 6,005 | 3.0 | 3.5 |
+| `d507a100` | `b710fdb8` | 7,456 | 4.1 | 4.3 |
+
+Both runs with the later generator were the worst, but also moved the most hosts. It sent a new connection's waiting calls before its renewals, which has been undone without a further measurement.
+
 ## Not built
 
 **TLS resumption.** A handshake costs a replica about 0.6 ms: 35% for the key exchange, 34% for the client's certificate, 11% for the signature and 8% for reading the files.

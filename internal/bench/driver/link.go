@@ -126,11 +126,11 @@ var errLinkClosed = errors.New("link closed before it connected")
 func (l *Link) useConnection(ctx context.Context, connection transport, target *endpoint) {
 	l.Shard.RunFunction(func() {
 		l.transport = connection
-		for _, call := range l.takeWaitingCalls() {
-			l.sendOrQueueCall(call)
-		}
 		for _, stream := range l.streams {
 			stream.openAttempt()
+		}
+		for _, call := range l.takeWaitingCalls() {
+			l.sendOrQueueCall(call)
 		}
 	})
 	select {
