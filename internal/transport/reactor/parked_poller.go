@@ -36,8 +36,12 @@ type parkedPoller struct {
 	clientPollTime time.Duration
 }
 
+func newParkedPoller(poller *Poller, group *Group) *parkedPoller {
+	return &parkedPoller{Poller: poller, group: group, pacer: eventloop.Pacer{MinEventsPerSecond: busyEventsPerSecond}}
+}
+
 func (g *Group) runInScheduler(poller *Poller) {
-	p := &parkedPoller{Poller: poller, group: g, pacer: eventloop.Pacer{MinEventsPerSecond: busyEventsPerSecond}}
+	p := newParkedPoller(poller, g)
 	for !g.isClosing.Load() {
 		if p.pacesClients {
 			p.priorityEpoll.RunInScheduler(p.runPacedIteration)

@@ -18,7 +18,7 @@ func connectUpstreamHandler(t *testing.T, poller *Poller) *recordingHandler {
 }
 
 func newTestParkedPoller(t *testing.T) *parkedPoller {
-	p := &parkedPoller{Poller: newTestPoller(t), group: new(Group)}
+	p := newParkedPoller(newTestPoller(t), new(Group))
 	p.earliestWakeTime = NoDeadline
 	return p
 }
