@@ -1,5 +1,7 @@
 # The endurance workload
 
+[The runs at full size](where-the-time-goes.md) are recorded with the other loads between machines.
+
 The target for a million workers is at most 5 bad seconds in 30 minutes of faults, and no lost lease or lock. No workload measured that:
 the fault suite checks answers at a scale of 0.002, and `fleet` has no faults.
 

@@ -66,7 +66,14 @@ Three more runs of a death, one each, lost no lease:
 | `b710fdb8` | `d507a100` | 6,005 | 3.0 | 3.5 |
 | `d507a100` | `b710fdb8` | 7,456 | 4.1 | 4.3 |
 
-Both runs with the later generator were the worst, but also moved the most hosts. It sent a new connection's waiting calls before its renewals, which has been undone without a further measurement.
+Both runs with the later generator were the worst, but also moved the most hosts. It sent a new connection's waiting calls before its renewals, which has been undone.
+
+Three alternating runs of a death then found no difference between the builds. With two cores of steal both collapse, because the four survivors have no CPU time to spare:
+
+| Steal, cores | `d507a100`: leases lost; watches, max | `d21976cc` |
+|---|---|---|
+| None | 0; 2.3 and 2.9 | 0; 3.4 and 2.6 |
+| 2.2; 1.6 | 413,929; 33 | 552,055; 54 |
 
 ## Not built
 

@@ -29,4 +29,10 @@ Rejected:
 - **A cache of renewal tokens.** A stream that is opened with an expired token would get one.
 - **A timing wheel.** It needs a second structure with removal, where the sweep is 15 lines and changes no order.
 
+With these and the [feed's own upstream](endurance.md#large-feeds-moved-with-the-reads), the same freeze cost a load machine without steal four seconds with a p99 above 250 ms, and no lease.
+The replicas used 9.7 cores instead of 15.0. The changes were not run apart at this size. In one run a mistake froze two replicas while a third was being rebuilt:
+5 s after those 12 s without a quorum the load was normal, and only the four most starved load machines had lost leases.
+
+Not built: merging the repeated renewals of one stream. etcd's client repeats an unanswered one twice a second, so a stall multiplies its load by six. The generator does not.
+
 Wrong guess: that the tokens' expiry after five minutes, which fell in the same minute, started it.

@@ -85,3 +85,14 @@ And with one poller and no steal, under 1% of the reads after a global put were 
 - **Rate 5.** Apply, consensus and storage use 70% of the core that they share, and the pollers 80% of theirs. Each replica collects every 20 s, and 0.9 to 1.8% of all reads were slow during a collection.
 - **Rate 10.** The replicas use 13 cores, and the generator computes on 14.5. A backlog evicts the generator's pending requests from the cache, so a shard that is behind stays behind. Both need to become about a third cheaper.
 - **1.5 cores at scale 0.02** was not attempted. [replica-cpu](replica-cpu.md#light-load-and-queued-locks) has the reason.
+
+## Runs of 60 s after all changes
+
+| Machine | Build | Steal | Read | µs per request |
+|---|---|---|---|---|
+| One | `44c34d46` | 0.8; 1.2; 1.1 | 2.2 / 12; 2.1 / 26; 2.3 / 17 | 35-36 |
+| Another, alternating | `84c628c9` | 1.4; 7.6; 4.9 | 2.6 / 16; 16 / 104; 8.5 / 60 | 31-37 |
+| | Release 0.4 | 8.2; 2.5; 7.3 | 22 / 1,057; 4.6 / 101; 20 / 128 | 33-38 |
+
+All missed the objective. On the second machine, in the runs with under a core of steal, the new build served 208,000 and 231,000 puts a second (0.4: 210,000), 901,000 gets,
+446,000 renewals (473,000) and 889,000 small transactions (798,000 and 848,000).

@@ -32,4 +32,68 @@ It charges nothing for computing or for the disk. Latencies are in ms, as p50 / 
   Release 0.4 had 23 / 262 in the next run.
 - **At rate 10** the last machine lost 2.1 cores, and its generator sent 811 ms late. Machines that lost none had 21-25 / 68-133.
 - **`broadcast` saturates the load machines,** each of which runs 100 host proxies: 110 cores in all, for 59 GB/s to local sockets. A rack proxy whose hosts kept up sent 50 MB/s, and one whose hosts lagged up to 115. Writes share those connections.
-- **`endurance`** [collapsed after the leader's freeze](renewal-collapse.md). Before any fault, 22 of 48 seconds were bad: apply was 60% busy, and each rack proxy moved its 44,000 subscriptions to another replica every 5 to 10 s.
+- **`endurance`** [collapsed after the leader's freeze](renewal-collapse.md). Before any fault, 22 of 48 seconds were bad: apply was 60% busy, and each rack proxy moved its 12,000 subscriptions to another replica every 5 to 10 s.
+
+## After the changes
+
+They are [speculative reads](speculative-reads.md), [the renewals' retries and the expiry heap](renewal-collapse.md), and [the feed's own upstream](endurance.md#large-feeds-moved-with-the-reads).
+The hosts were busier than in the first runs. `broadcast` ran at `43f82a6f` on 60 unselected load machines. The others ran at `2e207a13`, on the 35 of those 65 machines that had lost the least, which did not last.
+Deployed hosts list two rack proxies, as the manual advises. Each load machine ran, with the flags of `internal/bench/doc.go` for several machines:
+
+```sh
+quorate-bench fleet --topology deployed --machines ... --rack-machines 2 --shards 2 --duration 120s
+quorate-bench fleet --topology aggregated --rate 10 --shards 3 --rack-proxy 'bin/quorate --cores 3' --duration 120s
+quorate-bench broadcast --topology deployed --machines ... --rack-machines 2 --shards 2 --duration 30s
+quorate-bench endurance --shards 3 --duration 30m --fault-command ...
+```
+
+The replicas' machines injected their faults by the clock, at the workload's times.
+
+| | Deployed `fleet`, 120 s | Aggregated, rate 10, 120 s | `broadcast`, 30 s | `endurance`, 30 min |
+|---|---|---|---|---|
+| Limit, with a barrier | 13.1 / 70 | 6.4 / 25 | 12.6 / 55 | 10.6 / 52 |
+| The objective's p99 for it | 32 | 33 | 250 | 250 in each second |
+| Read; a delivery in `broadcast` | 19 / 338 | 16 / 268 | 85 / 8,913 | 17 / 371 |
+| Write | 27 / 377 | 19 / 274 | 23 / 2,720 | 26 / 510 |
+| Refused or dropped | 0.2% | 1.9% | 0 | 1.4% |
+| p99 of the median machine; at 90%; the last | 54; 404; 2,998 | 64; 289; 860 | 2,294; 3,785; 12,780 | 191; 408; 1,548 |
+| Replicas, %: computing; kernel; idle; withheld | 7; 18; 68; 7 | 21; 23; 50; 7 | 6; 18; 62; 14 | 19; 24; 46; 11 |
+| Load machines, likewise | 19; 31; 33; 17 | 33; 31; 27; 9 | 14; 24; 45; 17 | 23; 23; 42; 13 |
+| Replicas' disks busy, % | 32 | 53 | 45 | 43 |
+| Cores of 8 that the last machine lost | 2.7 | 4.4 | 3.3 | 5.1 |
+
+**`endurance`** ([plot](endurance.svg)) had 1,773 bad seconds, no violation, and replicas that stayed at 5.2 GiB. One load machine is 3% of the requests, so its stalls alone make a second bad.
+
+| Load machines | Bad seconds of their own | Leases lost |
+|---|---|---|
+| The best; the median | 122; 171 | 0 |
+| One that lost 5 cores for the last 7 minutes | 508 | 98,853, all in those minutes |
+| One that lost 5.1 cores on average | 1,730 | 163,455 |
+
+On a load machine without steal, 102 seconds had a p99 above 250 ms. Four followed the leader's freeze, three the stalled disk, and none the proxies' restart or the backup.
+46 fell in two minutes in which replicas lost 2.2 to 3.6 cores, and 17 in one in which two lost over 2. The leader changed three times without a fault.
+The destroyed replica was rebuilt in 35 s; in an earlier run it had not finished after 72. The check that the lost hosts' leases expire failed for up to 4,614, probably in a starved generator.
+
+**`broadcast`.** Six machines that lost 2.3 to 3.8 cores fell behind, and their hosts' writes took 3 s on the connections that carry their events.
+A delivery counts from its write's scheduled time, so those writes gave every machine a p99 of 2.2 s. The machines that kept up had a median of 71 to 108 ms, of which up to 50 are the pause between rounds.
+
+### Other runs
+
+All are single runs of `43f82a6f` on unselected machines, of 20 to 40 s.
+
+| Run | Limit | Read | p99 of the median machine; the last | Finding |
+|---|---|---|---|---|
+| Deployed, one rack proxy per host | 16.9 / 72 | 20 / 561 | 107; 3,768 | The best machine had 7 / 14 |
+| Two rack proxies | 17.2 / 58 | 18 / 326 | 51; 2,130 | Hosts leave a slow rack proxy, but not their own machine |
+| The same on 60 load machines | 26.0 / 109 | 19 / 457 | 54; 4,620 | More machines include a worse one |
+| Aggregated, rate 1 | 9.4 / 31 | 9.5 / 50 | 23; 106 | The median reaches the limit, which counts a barrier. Writes took 17 ms instead of 13; the leader's added packets may be the cause |
+| Rate 10; on 60 load machines | 11.5 / 40; 16.4 / 59 | 24 / 338; 28 / 238 | 77; 827 and 108; 1,065 | A machine that loses 1.3 cores can no longer serve its 113,000 requests a second |
+| Deployed; rate 10, with an idle-priority spinner on every core | 18.6 / 70; 10.1 / 61 | 33 / 254; 50 / 274 | 91; 1,163 and 234; 524 | Wrong guess: that the steal is the wake-up of halted cores. It halved, and the medians doubled |
+| `herd` of 60,000 through both tiers | | Lists after 5.0 s at the median, and 25 s at most | | All finished, after 36,000 timeouts |
+
+## What stands in the way
+
+- **The machines.** The bare path's p99 is above the objective in every deployed run, and the overall p99 is that of the one to three machines whose cores were withheld. A verdict needs dedicated machines.
+- **At rate 10 the median is 2.5 times its limit,** also on machines without steal, where a rack proxy uses 2 of its 3 cores. That is the product's part, and it has not been traced at this size.
+- **A host's writes share a connection with its events.** A connection of their own would confine a starved host's delay to its own watchers.
+- **A rack proxy that is starved for minutes loses leases,** because its workers reconnect, and their handshakes time out.

@@ -14,8 +14,8 @@ type ProcessSummary struct {
 	P99        map[string]float64 `json:"p99_ms"`
 	StealCores float64            `json:"steal_cores"`
 	LeasesLost int64              `json:"leases_lost,omitempty"`
-	// BadSeconds counts, by fault, the seconds of the endurance workload that are bad by this process's requests alone.
-	BadSeconds map[string]int `json:"bad_seconds,omitempty"`
+	// BadSeconds counts the seconds of the endurance workload that are bad by this process's requests alone.
+	BadSeconds int `json:"bad_seconds,omitempty"`
 }
 
 // listProcesses returns the summary of each process in r, which can be a merged result.
@@ -29,7 +29,7 @@ func (r *Result) listProcesses() []ProcessSummary {
 	}
 	process.LeasesLost = r.GetCount(LeasesLost)
 	if r.Endurance != nil {
-		_, process.BadSeconds = r.Endurance.countBadSeconds()
+		process.BadSeconds, _ = r.Endurance.countBadSeconds()
 	}
 	for name, distribution := range r.Latencies {
 		process.P50[name] = distribution.P50
