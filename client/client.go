@@ -1,8 +1,3 @@
-// Package client provides locks, semaphores, work queues, elections, barriers, counters, sessions and a cache.
-// It needs Quorate 0.5 or later.
-//
-// A Lock's context ends before another holder can start, a call that fails leaves no lock
-// behind, and a Client leaves a server that is slow or has stopped answering in under a second.
 package client
 
 import (

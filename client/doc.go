@@ -1,4 +1,10 @@
-// Package client behaves as follows. docs/go.md introduces it with examples.
+// Package client provides locks, semaphores, work queues, elections, barriers, counters, sessions and a cache.
+// It needs Quorate 0.5 or later.
+//
+// A Lock's context ends before another holder can start, a call that fails leaves no lock
+// behind, and a Client leaves a server that is slow or has stopped answering in under a second.
+//
+// It behaves as follows. docs/go.md introduces it with examples.
 //
 // # Locks
 //

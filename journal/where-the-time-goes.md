@@ -70,12 +70,12 @@ The replicas' machines injected their faults by the clock, at the workload's tim
 | One that lost 5 cores for the last 7 minutes | 508 | 98,853, all in those minutes |
 | One that lost 5.1 cores on average | 1,730 | 163,455 |
 
-On a load machine without steal, 102 seconds had a p99 above 250 ms. Four followed the leader's freeze, three the stalled disk, and none the proxies' restart or the backup.
-46 fell in two minutes in which replicas lost 2.2 to 3.6 cores, and 17 in one in which two lost over 2. The leader changed three times without a fault.
+On a load machine without steal, 97 seconds had a p99 above 250 ms. Four followed the leader's freeze, three the stalled disk, and none the proxies' restart or the backup.
+46 fell in two minutes in which replicas lost 2.2 to 3.6 cores, and 17 in one in which two lost over 2. The leader changed four times without a fault of a replica.
 The destroyed replica was rebuilt in 35 s; in an earlier run it had not finished after 72. The check that the lost hosts' leases expire failed for up to 4,614, probably in a starved generator.
 
-**`broadcast`.** Six machines that lost 2.3 to 3.8 cores fell behind, and their hosts' writes took 3 s on the connections that carry their events.
-A delivery counts from its write's scheduled time, so those writes gave every machine a p99 of 2.2 s. The machines that kept up had a median of 71 to 108 ms, of which up to 50 are the pause between rounds.
+**`broadcast`.** Seven machines that lost 2.3 to 3.8 cores fell behind, and their hosts' writes took 3 s on the connections that carry their events.
+A delivery counts from its write's scheduled time, so those writes gave every machine a p99 of 2.2 s. The machines that kept up had a median of 71 to 155 ms, of which up to 50 are the pause between rounds.
 
 ### Other runs
 

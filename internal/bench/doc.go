@@ -187,7 +187,7 @@
 //   - --echo-endpoints: Each process first sends 300 echo requests/s for 5 s. Start all of them within 2 s, so that the
 //     machines are idle.
 //   - `--machines ADDRESS,...`: The address of each load machine. Hosts then use the next machine's rack proxies, on
-//     ports from 2400, and not their own machine's.
+//     ports from 2400, and not their own machine's. With --rack-machines N they list those of the next N.
 //   - --output-prefix: Keeps the proxies' logs and the profiles.
 //
 // Histograms merge exactly. The `watch` latency of a write from another machine needs a common clock. With

@@ -1,6 +1,3 @@
-// Package proxy is the tier between workers and replicas, on each host or in each rack. It serves the whole API.
-// It sends requests upstream in batches, numbers writes so that a failover repeats none, fans each upstream watch
-// out to all watchers of its range, and leaves a failed upstream. It keeps no durable state and never answers a read itself.
 package proxy
 
 import (

@@ -1,4 +1,14 @@
-// Package raft departs from the Raft paper in how it confirms reads, keeps time, replaces a leader and trusts a disk.
+// Package raft is the consensus core. It has no I/O, clock, goroutine or global
+// randomness: its driver supplies time and messages, and carries out its output.
+//
+// The driver repeats these steps: collect inputs; sample the clock and call SetTime;
+// deliver the inputs; call Flush; act on the Take methods. The sample must be taken
+// after the inputs arrived, because vote promises, the leader lease and log time rely on it.
+//
+// A node is unverified until it has proof that its disk is not older than what it
+// once acknowledged. It then counts toward no majority. docs/architecture.md gives the rules.
+//
+// It departs from the Raft paper in how it confirms reads, keeps time, replaces a leader and trusts a disk.
 //
 // # Reads
 //

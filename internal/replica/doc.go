@@ -1,4 +1,11 @@
-// Package replica runs as five stages beside the pollers, which pass writes, snapshots and hashes among them.
+// Package replica drives the consensus core, the disk and the state machine.
+//
+// The work is divided into stages that communicate through queues. Run gives each
+// stage a goroutine. A simulation instead calls Step on one goroutine, in any order:
+// whenever TakeSignal reports work, and for StageConsensus also as time passes.
+// A Step never waits for another stage.
+//
+// It runs as five stages beside the pollers, which pass writes, snapshots and hashes among them.
 //
 // # Threads
 //

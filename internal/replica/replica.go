@@ -1,9 +1,3 @@
-// Package replica drives the consensus core, the disk and the state machine.
-//
-// The work is divided into stages that communicate through queues. Run gives each
-// stage a goroutine. A simulation instead calls Step on one goroutine, in any order:
-// whenever TakeSignal reports work, and for StageConsensus also as time passes.
-// A Step never waits for another stage.
 package replica
 
 import (

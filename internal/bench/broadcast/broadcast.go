@@ -1,4 +1,3 @@
-// Package broadcast is the workload in which every stream receives every change.
 package broadcast
 
 import (

@@ -1,4 +1,6 @@
-// Package broadcast offers the following load.
+// Package broadcast is the workload in which every stream receives every change.
+//
+// It offers the following load.
 //
 // Every stream watches one prefix, which changes --changes-per-second (20,000) times a second.
 //

@@ -1,4 +1,6 @@
-// Package endurance runs the following schedule.
+// Package endurance is the fleet workload with a million workers and a schedule of faults.
+//
+// It runs the following schedule.
 //
 // `fleet` with 1,000,000 workers on 25,000 hosts and 5,000 worker starts a second, in the `aggregated` topology, for 30
 // minutes with faults. --scale shrinks it.

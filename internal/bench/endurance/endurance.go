@@ -1,4 +1,3 @@
-// Package endurance is the fleet workload with a million workers and a schedule of faults.
 package endurance
 
 import (

@@ -1,4 +1,3 @@
-// Package fleet is the main workload: workers that hold leases, take locks, read and watch, with every answer checked.
 package fleet
 
 import (

@@ -1,4 +1,6 @@
-// Package fleet offers the following load.
+// Package fleet is the main workload: workers that hold leases, take locks, read and watch, with every answer checked.
+//
+// It offers the following load.
 //
 // At `--scale 1`, about 344,000 requests and 290,000 watch deliveries a second:
 //

@@ -1,5 +1,3 @@
-// Package locks holds the workloads whose clients wait for each other: queued locks and semaphores, a work queue and a
-// barrier. Each runs in one process, so that its checks see every client.
 package locks
 
 import (

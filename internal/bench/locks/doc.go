@@ -1,4 +1,7 @@
-// Package locks has three workloads.
+// Package locks holds the workloads whose clients wait for each other: queued locks and semaphores, a work queue and a
+// barrier. Each runs in one process, so that its checks see every client.
+//
+// It has three workloads.
 //
 // # Workload queued-locks
 //

@@ -1,4 +1,6 @@
-// Package flow is one part of how a server behaves under overload. This is the whole behavior, by bottleneck.
+// Package flow keeps excess work from being sent, and queues it fairly. Time is an input. See journal/flow-control.md.
+//
+// It is one part of how a server behaves under overload. This is the whole behavior, by bottleneck.
 //
 // A refusal is ResourceExhausted with `etcdserver: too many requests`. The request was not executed: retry it after a
 // random, growing delay. There is nothing to configure. Lease renewals, and clients that use less than their share, are

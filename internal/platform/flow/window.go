@@ -1,4 +1,3 @@
-// Package flow keeps excess work from being sent, and queues it fairly. Time is an input. See journal/flow-control.md.
 package flow
 
 import (

@@ -1,4 +1,6 @@
-// Package gateway differs from etcd's gateway as follows.
+// Package gateway serves etcd's HTTP interface: the v3 API as JSON, the version and the health checks.
+//
+// It differs from etcd's gateway as follows.
 //
 // The client port also serves HTTP/1.1. Every RPC of etcd except RangeStream has its JSON form at the same path under
 // /v3/, the older /v3/kv/lease/ paths included.

@@ -1,4 +1,3 @@
-// Package gateway serves etcd's HTTP interface: the v3 API as JSON, the version and the health checks.
 package gateway
 
 import (

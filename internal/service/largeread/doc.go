@@ -1,4 +1,7 @@
-// Package largeread applies these limits.
+// Package largeread runs the reads that are too costly for a poller: in time slices, on a share of the cores, and
+// within the output budget.
+//
+// It applies these limits.
 //
 // A read is large above 512 keys or 128 KiB. Large reads run beside other requests, in rotation among clients, and stop
 // when canceled. Those that have started finish first, and the others wait, also for memory.

@@ -1,5 +1,3 @@
-// Package largeread runs the reads that are too costly for a poller: in time slices, on a share of the cores, and
-// within the output budget.
 package largeread
 
 import (

@@ -1,4 +1,11 @@
-// Package lock gives the calls of etcd's Lock and Election services these results.
+// Package lock implements etcd's Lock and Election services, and Coordination.Wait.
+//
+// Package layout defines their keys. The create revision of the holder's key is its fencing token.
+//
+// Apply grants the locks and records the waiting calls (package lockcall). The services call the other
+// handlers of their process with the caller's identity, so the caller's permissions apply.
+//
+// It gives the calls of etcd's Lock and Election services these results.
 //
 //   - The lock is free: Success after one commit. The first call that a replica or proxy serves takes two.
 //   - The predecessor leaves: Only the next waiter wakes. It succeeds once a recent linearizable read has found its

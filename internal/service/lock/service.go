@@ -1,9 +1,3 @@
-// Package lock implements etcd's Lock and Election services, and Coordination.Wait.
-//
-// Package layout defines their keys. The create revision of the holder's key is its fencing token.
-//
-// Apply grants the locks and records the waiting calls (package lockcall). The services call the other
-// handlers of their process with the caller's identity, so the caller's permissions apply.
 package lock
 
 import (

@@ -1,7 +1,3 @@
-// Package coord holds the queues of locks and elections. A contender is a key on a lease, so most of this package is an
-// index of the store. Only each contender's Origin, the groups, the name sets, the backlog of grants and
-// Table.RangeLossRevision are state of its own.
-// Nothing here is safe for concurrent use, unless it says otherwise.
 package coord
 
 import (

@@ -1,4 +1,9 @@
-// Package coord grants locks during apply. Package coordinationpb states the rules that clients see.
+// Package coord holds the queues of locks and elections. A contender is a key on a lease, so most of this package is an
+// index of the store. Only each contender's Origin, the groups, the name sets, the backlog of grants and
+// Table.RangeLossRevision are state of its own.
+// Nothing here is safe for concurrent use, unless it says otherwise.
+//
+// It grants locks during apply. Package coordinationpb states the rules that clients see.
 //
 // A contender is a key on a lease, and its record holds its state: waiting, granted or broken. `coord` indexes the
 // contenders of all clients by name and by lease, in the order of their tokens, so no command scans a queue.

@@ -1,4 +1,6 @@
-// Package listener serves gRPC over HTTP/2, and HTTP/1.1, with the same limits on replicas and proxies.
+// Package listener is the client port of replicas and proxies: its address, access rules, protocol selection and draining.
+//
+// It serves gRPC over HTTP/2, and HTTP/1.1, with the same limits on replicas and proxies.
 //
 // # Protocol selection
 //

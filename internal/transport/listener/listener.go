@@ -1,4 +1,3 @@
-// Package listener is the client port of replicas and proxies: its address, access rules, protocol selection and draining.
 package listener
 
 import (
