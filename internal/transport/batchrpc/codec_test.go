@@ -21,6 +21,9 @@ func encodeRequests(encoder *requestEncoder, requests ...Request) []byte {
 	for index := range requests {
 		encoder.appendRequest(&requests[index])
 	}
+	if len(requests) > 0 && requests[0].AllowsSpeculation {
+		encoder.allowSpeculation()
+	}
 	return encoder.message
 }
 
@@ -32,6 +35,7 @@ func FuzzRequests(f *testing.F) {
 		Request{Kind: KindPut, Caller: &Caller{}, Body: []byte("put")},
 		Request{Kind: KindRange, Caller: caller, Number: wire.WriteNumber{SessionID: 3, Sequence: 9}},
 		Request{Kind: KindTxn, Caller: caller, Number: wire.WriteNumber{SessionID: 3, Secret: 1 << 63, Sequence: 300, FirstUnanswered: 20}}))
+	f.Add(encodeRequests(new(requestEncoder), Request{Kind: KindRange, Caller: caller, AllowsSpeculation: true}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		expected, err := new(requestDecoder).decodeMessage(nil, message)
 		if err != nil {
