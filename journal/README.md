@@ -20,6 +20,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
 | [older-releases](older-releases.md) | Running only beside the previous release, and opening all older data |
 | [continuous-backup](continuous-backup.md) | The stream of the log, the archive and the standby |
+| [archived-secrets](archived-secrets.md) | Keeping the reader of an archive out of the proxies' sessions |
 | [restore-history](restore-history.md) | Locks and tokens after a restore; following a cluster; detecting a rollback |
 | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |

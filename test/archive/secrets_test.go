@@ -3,10 +3,15 @@ package archive
 import (
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/service/archive"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/wire"
 	"quorate/internal/wire/lockcallpb"
 	"quorate/test/cluster"
 )
@@ -31,5 +36,42 @@ func TestReaderOfArchiveCannotReleaseLockOfCall(t *testing.T) {
 	testutil.RequireResult(lockcallpb.NewLockCallsClient(client.ActiveConnection()).Leave(ctx, leave))(t)
 	if response := testutil.RequireResult(client.Get(ctx, string(held.Key)))(t); response.Count != 1 {
 		t.Errorf("Leave with the archived process ID deleted the holder's key %q", held.Key)
+	}
+	join := &lockcallpb.JoinRequest{Name: []byte("other"), Lease: int64(lease.ID), ProcessId: processIDs[0][:]}
+	if response, err := lockcallpb.NewLockCallsClient(client.ActiveConnection()).Join(ctx, join); err == nil {
+		t.Errorf("Join with the archived process ID returned %v, expected a refusal", response)
+	}
+}
+
+func TestReaderOfArchiveCannotWriteInSessionOfProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, proxied, ctx, location := c.NewClient(), c.StartProxy().NewClient(), testutil.NewContext(t), t.TempDir()
+	startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	testutil.RequireResult(proxied.Put(ctx, "first", ""))(t)
+	waitUntilArchived(t, c, location)
+
+	source := testutil.RequireResult(openArchive(ctx, location))(t)
+	follower := testutil.RequireResult(source.LoadState(ctx, archive.RestorePoint{}))(t)
+	table := wire.Scanner{Remaining: follower.Machine.GetSessions().Encode()}
+	table.ReadVarint()
+	number := wire.WriteNumber{SessionID: table.ReadVarint(), Secret: table.ReadFixed64(), Sequence: table.ReadVarint()}
+	if table.IsMalformed || number.Sequence != 1 {
+		t.Fatalf("the next number in the archive is %+v, expected sequence 1", number)
+	}
+	// A lease needs no permission.
+	grant := testutil.RequireResult(proto.Marshal(&pb.LeaseGrantRequest{TTL: 600}))(t)
+	const callerBytes = 7
+	header := wire.AppendWriteNumber(append(make([]byte, callerBytes), byte(batchrpc.KindGrant), 0), number)
+	stream := cluster.OpenExchange(t, client.ActiveConnection())
+	testutil.RequireNoError(t, stream.SendMsg(new(protowire.AppendBytes(header, grant))))
+	testutil.RequireNoError(t, stream.RecvMsg(new([]byte)))
+	if leases := testutil.RequireResult(client.Leases(ctx))(t).Leases; len(leases) != 0 {
+		t.Errorf("the write with the archived number granted %v", leases)
+	}
+	testutil.RequireResult(proxied.Put(ctx, "second", ""))(t)
+	if response := testutil.RequireResult(client.Get(ctx, "second"))(t); response.Count != 1 {
+		t.Error("the proxy's next write was acknowledged, but not executed")
 	}
 }

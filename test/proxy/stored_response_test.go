@@ -70,7 +70,7 @@ func checkStoredResponse(t *testing.T, writeKind batchrpc.Kind, request proto.Me
 	}
 }
 
-// An archive has the sessions' secrets, so its reader can use the next number of a proxy.
+// Whoever has a session's secret can use the next number of its proxy.
 func TestWriteIsNotAcknowledgedWithOutcomeOfOtherUser(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

@@ -3,13 +3,12 @@ package api
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/service/node"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
+	"quorate/internal/state/fsm"
 	"quorate/internal/state/lockcall"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -22,7 +21,7 @@ func (b *Backend) LeaveLockCalls(
 ) (*lockcallpb.LeaveResponse, error) {
 	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
 	if !isValid {
-		return nil, status.Errorf(codes.InvalidArgument, "quorate: process_secret must have %d bytes", len(secret))
+		return nil, fsm.ErrInvalidProcessSecret
 	}
 	return &lockcallpb.LeaveResponse{}, b.proposeLeave(ctx, secret.DeriveProcessID(), request.CallNumbers, request.StopsProcess)
 }

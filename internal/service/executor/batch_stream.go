@@ -51,11 +51,13 @@ type batchStream struct {
 	executor *Executor
 	stream   *batchrpc.ServerStream
 	held     heldCommands
+	// The mutex of held guards secrets.
+	secrets secretCache
 }
 
 // NewBatchHandler returns the handler of a proxy's stream.
 func (e *Executor) NewBatchHandler(stream *batchrpc.ServerStream) batchrpc.Handler {
-	return &batchStream{executor: e, stream: stream, held: heldCommands{executor: e}}
+	return &batchStream{executor: e, stream: stream, held: heldCommands{executor: e}, secrets: secretCache{}}
 }
 
 // HandleRequests implements batchrpc.Handler.

@@ -25,6 +25,15 @@ type pendingCommand struct {
 	// writer is the caller of a refusal.
 	writer auth.Identity
 	audit  audit.Command
+	// storedSecret replaces Number.Secret in the log, once tryPropose has verified that.
+	storedSecret uint64
+}
+
+// getLoggedNumber returns the number under which the log holds c.
+func (c *pendingCommand) getLoggedNumber() wire.WriteNumber {
+	number := c.Number
+	number.Secret = c.storedSecret
+	return number
 }
 
 // checkedWrite is the result of a command's validation.
@@ -38,14 +47,18 @@ func (e *Executor) checkCommandRequest(c *pendingCommand) (write checkedWrite) {
 	if c.stream != nil {
 		write.err = e.checkBatchedCommand(&c.Request)
 	}
-	if write.err == nil && c.kind != command.KindRegisterSession {
+	switch {
+	case write.err != nil:
+	case c.kind == command.KindRegisterSession:
+		write.Write, write.err = e.node.Machine.PrepareRegistration(c.Body)
+	default:
 		write.Write, write.err = e.checkWrite(c.kind, c.Body)
 	}
 	return write
 }
 
 // tryPropose proposes or refuses c, unless it needs a barrier first. Without a session or a valid caller, nothing
-// reaches the log.
+// reaches the log. For a command of a stream, the caller holds the mutex of its heldCommands.
 func (e *Executor) tryPropose(
 	flushQueue *rpc.FlushQueue, c *pendingCommand, write checkedWrite, current access.Freshness,
 ) (isHandled bool) {
@@ -55,13 +68,19 @@ func (e *Executor) tryPropose(
 	}
 	var err error
 	c.writer, err = e.admitCommand(c, write.err, current)
+	hasValidSecret := false
+	if c.isNumbered() {
+		if c.storedSecret, hasValidSecret = c.stream.secrets.verifySecret(e.node.Machine, c.Number); !hasValidSecret {
+			err = cmp.Or(err, fsm.ErrUnknownSession)
+		}
+	}
 	if err != nil {
-		return e.tryRefuse(flushQueue, c, err, current)
+		return e.tryRefuse(flushQueue, c, err, hasValidSecret, current)
 	}
 	c.audit = e.audit.BeginCommand(c.getCaller(), c.getConnection(), write.Write)
 	prefix := make([]byte, 0, 128)
 	if c.isNumbered() {
-		prefix = command.AppendWriteNumber(prefix, c.Number)
+		prefix = command.AppendWriteNumber(prefix, c.getLoggedNumber())
 	}
 	e.deferCommand(flushQueue, c.getCaller(), &groupedWaiter{command: *c}, write.Write, write.AppendPrefix(prefix, c.writer))
 	return true
@@ -70,7 +89,7 @@ func (e *Executor) tryPropose(
 // tryRefuse proposes the refusal of a numbered write under that number, because an earlier copy may have been
 // executed: only apply knows the outcome.
 func (e *Executor) tryRefuse(
-	flushQueue *rpc.FlushQueue, c *pendingCommand, err error, current access.Freshness,
+	flushQueue *rpc.FlushQueue, c *pendingCommand, err error, hasValidSecret bool, current access.Freshness,
 ) (isHandled bool) {
 	isRevoked := c.stream != nil &&
 		errors.Is(e.access.CheckConnection(e.node.Machine.GetAuthState(), c.Caller), batchrpc.ErrRevokedProxy)
@@ -82,7 +101,7 @@ func (e *Executor) tryRefuse(
 		return false
 	case !c.isNumbered():
 		c.failRequest(flushQueue, err)
-	case e.node.Machine.GetSessions().HasSession(c.Number):
+	case hasValidSecret && e.node.Machine.GetSessions().HasSession(c.getLoggedNumber()):
 		e.deferCommand(flushQueue, c.Caller, &groupedWaiter{command: *c}, fsm.Write{}, e.buildRefusal(c, err))
 	case current == access.StateConfirmed:
 		c.stream.respondWithForm(flushQueue, &c.request, batchrpc.FormUnknownSession)
@@ -141,7 +160,7 @@ func (e *Executor) buildRefusal(c *pendingCommand, err error) []byte {
 	if e.node.Machine.GetVersion() < fsm.VersionCoordination {
 		err = wire.RemoveStatusDetails(err)
 	}
-	prefix := command.Append(command.AppendWriteNumber(nil, c.Number), command.KindRefusal, c.writer, nil)
+	prefix := command.Append(command.AppendWriteNumber(nil, c.getLoggedNumber()), command.KindRefusal, c.writer, nil)
 	return wire.AppendStatus(prefix, err)
 }
 

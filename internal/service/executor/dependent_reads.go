@@ -60,6 +60,12 @@ func (d *dependentBatches) removeBatch(dependent *dependentBatch) {
 
 // answerDependentBatch follows the barrier of a batch with a dependent read. It answers all reads and releases b.
 func (b *readBatch) answerDependentBatch(flushQueue *rpc.FlushQueue) {
+	for index := range b.reads {
+		if r := &b.reads[index]; r.IsDependentRead() {
+			// A wrong secret becomes 0, for which the read waits as for an ended session.
+			r.Number.Secret, _ = b.executor.node.Machine.VerifySessionSecret(r.Number)
+		}
+	}
 	stepCount := b.executor.dependents.stepCount.Load()
 	if b.answerReadyReads(flushQueue) {
 		b.releaseBatch(flushQueue)

@@ -77,7 +77,7 @@ func (s *Service) startLockCall(flushQueue *rpc.FlushQueue, call rpc.Call, c *lo
 	c.completeCall = func(flushQueue *rpc.FlushQueue, _ *etcdserverpb.ResponseHeader, err error) {
 		c.completeJoinedCall(flushQueue, c.token, err)
 	}
-	c.request.ProcessId = s.process.id[:]
+	c.request.ProcessSecret = s.process.secret[:]
 	c.request.MemberId = s.memberID
 	c.admitJoin(flushQueue)
 }

@@ -16,7 +16,6 @@ const maxCallsPerLeave = 1 << 16
 // process is this replica or proxy as the cluster's lockcall.Table knows it.
 type process struct {
 	secret                       lockcall.Secret
-	id                           lockcall.ProcessID
 	registration, lastCallNumber atomic.Uint64
 
 	mutex sync.Mutex
@@ -34,7 +33,6 @@ type leaveBatch struct {
 func newProcess() *process {
 	created := new(process)
 	_, _ = rand.Read(created.secret[:]) // It never returns an error.
-	created.id = created.secret.DeriveProcessID()
 	return created
 }
 

@@ -28,6 +28,9 @@ const (
 )
 
 var (
+	// ErrInvalidProcessSecret refuses a request of lockcallpb.
+	ErrInvalidProcessSecret = status.Errorf(codes.InvalidArgument,
+		"quorate: process_secret must have %d bytes", len(lockcall.Secret{}))
 	// errInvalidProcessID refuses a request of lockcallpb.
 	errInvalidProcessID = status.Errorf(codes.InvalidArgument,
 		"quorate: process_id must have %d bytes", len(lockcall.ProcessID{}))
@@ -47,6 +50,24 @@ func NewTiedKeyError(key []byte) error {
 	return status.Errorf(codes.FailedPrecondition,
 		"quorate: one transaction created the key %.256q and another contender of its lock; "+
 			"delete either, or use another lease", key)
+}
+
+// prepareJoin replaces the process's secret by its ID.
+func prepareJoin(message []byte) (Write, error) {
+	decoded, err := decodeCoordination(command.KindJoinLockCall, message)
+	if err != nil {
+		return Write{}, err
+	}
+	request := decoded.(*lockcallpb.JoinRequest)
+	secret, isValid := lockcall.ParseSecret(request.ProcessSecret)
+	if !isValid {
+		return Write{}, ErrInvalidProcessSecret
+	}
+	processID := secret.DeriveProcessID()
+	request.ProcessId = processID[:]
+	request.ProcessSecret = nil
+	message, err = proto.Marshal(request)
+	return Write{Kind: command.KindJoinLockCall, Request: message, Cost: coordinationCost}, err
 }
 
 func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest) (proto.Message, error) {

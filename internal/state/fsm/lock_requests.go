@@ -39,6 +39,8 @@ func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write,
 		return Write{Kind: kind, Request: message, Cost: coordinationCost * Cost(len(shares))}, err
 	case command.KindAcquireAny:
 		return prepareAcquireAny(message)
+	case command.KindJoinLockCall:
+		return prepareJoin(message)
 	default:
 		_, err = decodeCoordination(kind, message)
 	}

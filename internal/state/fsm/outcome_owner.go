@@ -41,7 +41,7 @@ func (m *Machine) appendOutcomeOwner(buffer []byte, c *command.Decoded, result *
 }
 
 // repeatOutcome answers c, which has the number of the write that stored encoded. That is a copy of c, unless the
-// reader of an archive has used the session's secret.
+// session's secret has leaked.
 func (m *Machine) repeatOutcome(c *command.Decoded, encoded []byte) Result {
 	if len(encoded) == 0 || (encoded[0] != ownedOutcomeMarker && encoded[0] != attributedOutcomeMarker) {
 		return m.decodeOutcome(encoded)

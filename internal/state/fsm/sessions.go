@@ -23,6 +23,23 @@ var errOutcomeDropped = status.Error(codes.Unavailable, "quorate: the outcome of
 // GetSessions returns the proxies' sessions. The table stays the same across Restore. Any goroutine may call it.
 func (m *Machine) GetSessions() *session.Table { return m.sessions }
 
+// PrepareRegistration is PreparePut for a wire.Registration. From cluster version 5 it hashes the secret.
+// No secret is valid for a registration that was prepared before that version and applied after it, so its proxy
+// registers again.
+func (m *Machine) PrepareRegistration(request []byte) (Write, error) {
+	registration, err := wire.DecodeRegistration(request)
+	if m.GetVersion() >= VersionCoordination {
+		registration.Secret = session.HashSecret(registration.AddressName, registration.Secret)
+	}
+	return Write{Kind: command.KindRegisterSession, Request: registration.Encode()}, err
+}
+
+// VerifySessionSecret returns what the log must hold in place of the secret of number, which a proxy has sent.
+// Any goroutine may call it.
+func (m *Machine) VerifySessionSecret(number wire.WriteNumber) (storedSecret uint64, isValid bool) {
+	return m.sessions.VerifySecret(number, m.GetVersion() >= VersionCoordination)
+}
+
 // applyNumberedWrite executes c if its number is its session's next one. Every replica builds the
 // response, because the proxy may request it from any of them. The response has no header.
 func (m *Machine) applyNumberedWrite(c *command.Decoded, result *Result) {

@@ -64,6 +64,8 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 	}
 	if previous < VersionCoordination && Version(version) >= VersionCoordination {
 		m.retainChosenContenders(request[size:])
+		// An archive may hold the secrets of these sessions.
+		m.sessions.RemoveAll()
 	}
 	if m.RaiseVersion(Version(version)); previous < VersionContenders && m.GetVersion() >= VersionContenders {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())

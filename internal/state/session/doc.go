@@ -21,4 +21,10 @@
 // A write that its client canceled, or that an upstream refuses, still uses its number, as a no-op: an earlier copy may
 // have been executed, and only apply knows. The outcomes are a cache that affects no later command. A missing one is
 // reported as unknown. One with large scans holds their positions in the history, not their results.
+//
+// # Secrets
+//
+// Each write has its session's secret. An archive copies the log and the table, so from cluster version 5 both hold
+// only the result of HashSecret: the replica that proposes a write verifies the secret and replaces it. The entry that
+// raises the version ends all earlier sessions.
 package session

@@ -31,14 +31,16 @@ type JoinRequest struct {
 	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// An existing key keeps its value.
 	KeepsValue bool `protobuf:"varint,4,opt,name=keeps_value,json=keepsValue,proto3" json:"keeps_value,omitempty"`
-	// The first 16 bytes of the SHA-256 hash of the process's secret.
+	// The first 16 bytes of the SHA-256 hash of process_secret, which must not reach the log. The replica sets it.
 	ProcessId []byte `protobuf:"bytes,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The process's member, or 0 for a proxy.
 	MemberId uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The registration of the latest JoinResponse. Any other one, as that of a stopped process, writes no key.
 	Registration uint64 `protobuf:"varint,7,opt,name=registration,proto3" json:"registration,omitempty"`
 	// It grows with each Join of the process. A number up to one that has left writes no key.
-	CallNumber    uint64 `protobuf:"varint,8,opt,name=call_number,json=callNumber,proto3" json:"call_number,omitempty"`
+	CallNumber uint64 `protobuf:"varint,8,opt,name=call_number,json=callNumber,proto3" json:"call_number,omitempty"`
+	// 16 random bytes.
+	ProcessSecret []byte `protobuf:"bytes,9,opt,name=process_secret,json=processSecret,proto3" json:"process_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *JoinRequest) GetCallNumber() uint64 {
 		return x.CallNumber
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetProcessSecret() []byte {
+	if x != nil {
+		return x.ProcessSecret
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -310,7 +319,7 @@ var File_internal_wire_lockcallpb_lock_calls_proto protoreflect.FileDescriptor
 const file_internal_wire_lockcallpb_lock_calls_proto_rawDesc = "" +
 	"\n" +
 	")internal/wire/lockcallpb/lock_calls.proto\x12\n" +
-	"quorate.v1\x1a%api/coordinationpb/coordination.proto\"\xef\x01\n" +
+	"quorate.v1\x1a%api/coordinationpb/coordination.proto\"\x96\x02\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
@@ -322,7 +331,8 @@ const file_internal_wire_lockcallpb_lock_calls_proto_rawDesc = "" +
 	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\x12\"\n" +
 	"\fregistration\x18\a \x01(\x04R\fregistration\x12\x1f\n" +
 	"\vcall_number\x18\b \x01(\x04R\n" +
-	"callNumber\"\x9b\x01\n" +
+	"callNumber\x12%\n" +
+	"\x0eprocess_secret\x18\t \x01(\fR\rprocessSecret\"\x9b\x01\n" +
 	"\fJoinResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x14\n" +
