@@ -41,8 +41,11 @@ func (l *Lock) Transfer(ctx context.Context, successor clientv3.LeaseID) error {
 
 // AdoptLock waits until a holder has transferred its lock to the session's lease. The session then belongs to that
 // lock, and Unlock closes it, so use one session for each transfer. After an error, Close releases a lock that arrives
-// later.
+// later. The key keeps the former holder's value until Proclaim replaces it, as by the result of GetOwner.
 func (s *Session) AdoptLock(ctx context.Context) (*Lock, error) { return s.adoptContenders(ctx, false) }
+
+// GetOwner returns Config.Owner, or its default.
+func (c *Client) GetOwner() string { return c.owner }
 
 // AdoptJob is AdoptLock for a transferred Job.
 func (s *Session) AdoptJob(ctx context.Context) (*Job, error) {

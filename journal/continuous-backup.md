@@ -16,6 +16,7 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 | A replica without a quorum | Each round takes a read barrier, so its stream ends, and the lag rises | Heartbeats: a cut-off replica would look current |
 | Two archivers | A segment is named by its first index and created only if absent. The loser continues from the winner's. A start verifies that the store refuses a second creation | A lease: a paused archiver outlives it, and the cluster that holds it may be gone |
 | A missing last segment | `head.json` holds a lower bound of the end | Listing alone cannot notice it |
+| A missing `head.json` | An error, because the archiver creates it before the first segment | Taking it for a new archive, as at first: a restore then silently lost the segments that had gone with it. An older copy of the head still hides their loss |
 | A gap | A segment without entries. The log continues at once, and a base follows beside it | Base first: if its upload outlasts the WAL, the archiver never catches up |
 | Times | The archiver's clock, minus the log time since the entry | The time of arrival, which is wrong by the whole downtime of an archiver |
 | Promotion | A Unix socket in the data directory, as for `trust-disk` | An RPC, which needs auth before the cluster exists |
@@ -29,10 +30,18 @@ We first assumed that those secrets could only make calls fail. Both could do mo
 | Secret | What the reader of an archive could do | Fix |
 |---|---|---|
 | Of lock calls | Send `Leave` for a call that had succeeded, which deletes a holder's key | The log and the state have only its hash |
-| Of a session | Grant a lease, which needs no permission, under a proxy's next number. The proxy's write then got that stored success, and never ran | A stored success names its user, and another user's write gets an unknown outcome |
+| Of a session | Grant a lease, which needs no permission, under a proxy's next number. The proxy's write then got that stored success, and never ran | A stored success names its user, and another user's write gets an unknown outcome. That left the failures, so the log now has [only a hash](archived-secrets.md) |
 
-A hash of the session's secret would also prevent the failures, but the sessions that began at cluster version 4 have the plain one in the log.
-A write whose credentials are invalid has no user, and still gets a stored success, because its token may have expired between two copies.
+**Fencing the former site** is not built. A site that is cut off keeps granting locks beside a promoted standby (`TestKnownIssueCutOffSiteGrantsLocksBesidePromotedStandby`).
+
+| Option | Why not |
+|---|---|
+| The cluster serves only while it renews a lease in the archive's store | It is the only sound one, but an outage of the store or the archiver would stop a healthy cluster |
+| The promotion marks the archive, and the former archiver stops its cluster | It acts only after the partition has healed, and gives the backup role and the bucket the power to stop a cluster. A drill would do so too |
+| A client that has seen the descendant tells the former cluster | It acts as late, and a client's claim must never stop a cluster |
+
+**The owner after a transfer.** A transfer keeps the key's value, so the history named the former owner for the new lease. Apply cannot replace it, because the value of an election is the application's.
+The history now shows it as inherited until the holder writes another, and `lock --adopt` writes its own, on the first key of a group.
 
 **Verification** compares the replayed state with the hashes that the replicas log every 5 s. With auth the hash covers the signing key.
 It then differs by a constant per auth version, which the first checkpoint gives, so only the later ones are verified.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,6 +13,9 @@ import (
 	"quorate/client"
 	"quorate/internal/service/lock/layout"
 )
+
+// ownerTimeout limits the write with which `lock --adopt` replaces the former holder's owner text.
+const ownerTimeout = time.Second
 
 // successorSuffix follows a lock's name in the key by which lock --adopt tells `lock --transfer` its lease.
 const successorSuffix = "/successor"
@@ -101,6 +105,10 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 			return nil, errors.Join(err, holder.Unlock())
 		}
 	}
+	// The owner is only displayed, so a failure must not cost the lock.
+	proclaimCtx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
+	_ = holder.Proclaim(proclaimCtx, store.GetOwner())
 	return holder, nil
 }
 

@@ -35,6 +35,7 @@ type tenureJSON struct {
 	Lease           string            `json:"lease"`
 	Owner           *string           `json:"owner,omitempty"`
 	OwnerBase64     []byte            `json:"owner_base64,omitempty"`
+	FormerOwner     string            `json:"inherited_from,omitempty"`
 	UserName        string            `json:"user,omitempty"`
 	BeginTime       time.Time         `json:"begin"`
 	HasEarlierBegin bool              `json:"began_earlier,omitempty"`
@@ -79,6 +80,7 @@ func convertTenures(tenures []*archive.Tenure) []tenureJSON {
 			Key: quoteUnprintable(tenure.Key), FencingToken: tenure.Token, Lease: formatLease(tenure.Lease),
 			UserName: tenure.UserName, BeginTime: tenure.BeginTime, HasEarlierBegin: tenure.HasEarlierBegin,
 			EndTime: tenure.EndTime, Reason: tenure.Reason, EndUserName: tenure.EndUserName,
+			FormerOwner: quoteUnprintable(tenure.FormerOwner),
 		}
 		converted[index].Owner, converted[index].OwnerBase64 = selectEncoding(tenure.Owner)
 	}
@@ -99,8 +101,12 @@ func printTenures(output io.Writer, tenures []*archive.Tenure) error {
 				reason += " by " + quoteUnprintable([]byte(tenure.EndUserName))
 			}
 		}
+		owner := quoteUnprintable(tenure.Owner)
+		if len(tenure.FormerOwner) > 0 {
+			owner = "inherited from " + quoteUnprintable(tenure.FormerOwner)
+		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%.60s\n",
-			tenure.Token, cmp.Or(formatLease(tenure.Lease), "-"), begin, end, reason, quoteUnprintable(tenure.Owner))
+			tenure.Token, cmp.Or(formatLease(tenure.Lease), "-"), begin, end, reason, owner)
 	}
 	return table.Flush()
 }

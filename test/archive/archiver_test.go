@@ -245,6 +245,49 @@ func TestBadObjectsAreNamedAndNeverSkipped(t *testing.T) {
 	verifyArchive(t, locations[0])
 }
 
+func TestLossOfHeadAndLastSegmentIsNamed(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := t.TempDir()
+	archiver := startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	keptRevision := putAndArchive(t, c, location, "kept")
+	keptCount := len(listObjects(t, location, "log"))
+	putAndArchive(t, c, location, "lost")
+	archiver.Stop()
+	for _, path := range append(listObjects(t, location, "log")[keptCount:], filepath.Join(location, "head.json")) {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	_, err := cluster.RunQuorate("archive", "verify", "--archive", location)
+	requireErrorText(t, err, "head.json is missing")
+	_, err = restoreKeys(t, location)
+	requireErrorText(t, err, "head.json is missing", fmt.Sprintf("--to-revision %d", keptRevision))
+	if keys := testutil.RequireResult(restoreKeys(t, location, "--to-revision", fmt.Sprint(keptRevision)))(t); len(keys) != 1 {
+		t.Errorf("keys are %v, expected only the one before the loss", keys)
+	}
+	standby := startStandby(t, location, 1).Replicas[0]
+	waitForStandbyStatus(t, standby, func(status archive.StandbyStatus) bool {
+		return strings.Contains(status.Problem, "head.json is missing")
+	})
+	// While the cluster runs, an archiver repairs both.
+	archiver.Start()
+	waitUntilArchived(t, c, location)
+	if keys := testutil.RequireResult(restoreKeys(t, location))(t); len(keys) != 2 {
+		t.Errorf("keys are %v, expected both", keys)
+	}
+}
+
+// An archiver writes its first base before its first segmentInterval has passed.
+func TestArchiveIsIntactFromItsFirstBase(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := t.TempDir()
+	archiver := startArchiver(t, c, location)
+	archiver.WaitForLog("archived a base")
+	archiver.Kill()
+	verifyArchive(t, location)
+}
+
 func TestGapIsStatedAndFollowedByBase(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", "1MiB"}})

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
@@ -22,6 +24,7 @@ import (
 type tenure struct {
 	Token           int64     `json:"fencing_token"`
 	Owner           string    `json:"owner"`
+	FormerOwner     string    `json:"inherited_from"`
 	Reason          string    `json:"reason"`
 	HasEarlierBegin bool      `json:"began_earlier"`
 	BeginTime       time.Time `json:"begin"`
@@ -127,6 +130,54 @@ func TestLockHistoryGivesEachHolderAndReason(t *testing.T) {
 		t.Errorf("the table is\n%s\nexpected %d rows with quoted control characters", table, len(expected))
 	}
 	t.Log("\n" + table)
+}
+
+func TestLockHistoryDoesNotAttributeTransferredLockToFormerOwner(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location, stock, ctx := t.TempDir(), c.NewClient(), testutil.NewContext(t)
+	startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	startLock := func(flags ...string) *cluster.Process {
+		process := cluster.NewProcess(t, "lock", slices.Concat([]string{"lock", "job", "--ttl", "10m"}, flags,
+			[]string{"--endpoints", c.Replicas[0].ClientAddress, "--", "sh", "-c", "echo started; exec sleep 90"})...)
+		process.Start()
+		return process
+	}
+	readHolder := func() *mvccpb.KeyValue {
+		return testutil.RequireResult(stock.Get(ctx, "job/", clientv3.WithFirstCreate()...))(t).Kvs[0]
+	}
+	first := startLock("--transfer")
+	first.WaitForLog("started")
+	firstOwner := string(readHolder().Value)
+	second := startLock("--adopt")
+	cluster.WaitForKeyCount(t, stock, "job", 2)
+	first.SendSignal(syscall.SIGTERM)
+	second.WaitForLog("started")
+	holder := readHolder()
+	if string(holder.Value) == firstOwner {
+		t.Errorf("the owner after lock --adopt is still %q", firstOwner)
+	}
+	// This successor leaves the value unchanged.
+	locks := coordinationpb.NewCoordinationClient(stock.ActiveConnection())
+	testutil.RequireResult(locks.Transfer(ctx, &coordinationpb.TransferRequest{
+		Key: holder.Key, Lease: holder.Lease, Token: holder.CreateRevision, Epoch: 1000,
+		NewLease: int64(testutil.RequireResult(stock.Grant(ctx, 600))(t).ID),
+	}))(t)
+	waitUntilArchived(t, c, location)
+
+	var owners [][2]string
+	for _, listed := range readTenures(t, location, "job") {
+		owners = append(owners, [2]string{listed.Owner, listed.FormerOwner})
+	}
+	expected := [][2]string{{firstOwner, ""}, {string(holder.Value), ""}, {"", string(holder.Value)}}
+	if difference := cmp.Diff(expected, owners); difference != "" {
+		t.Errorf("the owners and former owners differ (-expected +actual):\n%s", difference)
+	}
+	table := testutil.RequireResult(cluster.RunQuorate("locks", "--history", "job", "--archive", location))(t)
+	if strings.Count(table, "inherited from ") != 1 {
+		t.Errorf("the table is\n%s\nexpected one inherited owner", table)
+	}
 }
 
 func TestLockHistoryListsEachHolderOfSemaphore(t *testing.T) {

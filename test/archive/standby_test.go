@@ -170,6 +170,36 @@ func TestPromotionIsRefusedWhileArchiveGrows(t *testing.T) {
 	cluster.WaitForKeyCount(t, standby.NewClient(), "key", 1)
 }
 
+// The first site reaches neither the archive nor the standby, and still has its clients.
+func TestKnownIssueCutOffSiteGrantsLocksBesidePromotedStandby(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	replica := c.Replicas[0]
+	replica.Arguments = append(replica.Arguments, "--advertise-client", replica.Host+":12391", "--listen-peer", replica.Host+":12392")
+	c.StartAll()
+	location := t.TempDir()
+	archiver := startArchiver(t, c, location)
+	site := startStandby(t, location, 1)
+	waitForStandby(t, site.Replicas[0], putAndArchive(t, c, location, "key"))
+	archiver.Stop()
+	testutil.RequireResult(runStandbyCommand(site.Replicas[0], "promote", "--restore-delay", "0s"))(t)
+	site.WaitUntilReady()
+	acquireLock := func(client *clientv3.Client) error {
+		ctx := testutil.NewContext(t)
+		lease, err := client.Grant(ctx, 600)
+		if err == nil {
+			request := &coordinationpb.AcquireRequest{Name: []byte("job"), Lease: int64(lease.ID), OnlyIfFree: true}
+			_, err = coordinationpb.NewCoordinationClient(client.ActiveConnection()).Acquire(ctx, request)
+		}
+		return err
+	}
+	cluster.WaitUntil(t, "the promoted cluster grants the lock", func() error { return acquireLock(site.NewClient()) })
+	if acquireLock(c.NewClient()) == nil {
+		t.Error("the former cluster has granted the lock too")
+	}
+}
+
 func TestPromotionNamesDamagedSegment(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

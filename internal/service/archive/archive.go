@@ -5,7 +5,7 @@
 //	archive.json                            the format and the cluster; created once
 //	log/FIRST_INDEX.segment                 a replicationpb.Segment; the next one starts where it ends
 //	base/INDEX-REVISION-TIME-CLUSTER.backup a backup file on which later entries replay; TIME in Unix microseconds
-//	head.json                               a lower bound of the archive's end; replaced every segmentInterval
+//	head.json                               a lower bound of the archive's end; precedes the log, and is replaced every segmentInterval
 //
 // Only one writer can create a segment, so any number of archivers extend one chain.
 package archive
@@ -57,6 +57,7 @@ type Head struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	LastIndex uint64 `json:"last_index"`
 	// CurrentTime is the archiver's time when it last had all acknowledged writes. They end at or before LastIndex.
+	// It is zero until then.
 	CurrentTime time.Time `json:"current_time"`
 }
 
@@ -131,15 +132,28 @@ func (a *Archive) checkExclusiveCreation(ctx context.Context) error {
 	}
 }
 
-// ReadHead returns the zero value if no head has been written yet.
+// ReadHead returns an *ObjectError for a missing head, which an archive has from before its first base.
+// Without it, the loss of the last segments would look like the archive's end.
 func (a *Archive) ReadHead(ctx context.Context) (head Head, _ error) {
 	switch err := a.readJSON(ctx, headName, &head); {
 	case errors.Is(err, fs.ErrNotExist):
-		return Head{}, nil
+		return Head{}, newObjectError(headName, "is missing")
 	case err != nil:
 		return Head{}, err
 	}
 	return head, a.checkCluster(headName, head.ClusterID)
+}
+
+// createHead writes the head of an archive without a log, unless another archiver has.
+func (a *Archive) createHead(ctx context.Context) error {
+	content, err := json.Marshal(Head{ClusterID: a.ClusterID})
+	if err != nil {
+		return err
+	}
+	if err := a.createObject(ctx, headName, content); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 func (a *Archive) writeHead(ctx context.Context, head Head) error {

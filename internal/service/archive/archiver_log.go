@@ -81,7 +81,7 @@ func (w *logWriter) loadTail(ctx context.Context) error {
 	if err := w.archive.checkDescription(ctx); err != nil {
 		return err
 	}
-	// This archiver replaces a damaged head.
+	// This archiver replaces a missing or damaged head.
 	head, _ := w.archive.ReadHead(ctx)
 	var knownIndex uint64
 	if w.tail != nil {
@@ -224,6 +224,11 @@ func (w *logWriter) beginStream(ctx context.Context, first *replicationpb.LogBat
 		w.archive = created
 		// The next stream names the archive's cluster, which may be that of a concurrent archiver.
 		return errSuperseded
+	}
+	if w.tail == nil {
+		if err := w.archive.createHead(ctx); err != nil {
+			return err
+		}
 	}
 	after := w.tail.GetLast()
 	if first.After.GetIndex() <= after.GetIndex() {

@@ -70,10 +70,6 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 	if _, isDamaged := errors.AsType[*ObjectError](headErr); headErr != nil && !isDamaged {
 		return headErr
 	}
-	if headErr == nil && head.ClusterID == 0 && !f.latestHeadTime.IsZero() {
-		// An unmounted directory would otherwise look like an archive that has stopped growing.
-		headErr = newObjectError(headName, "is missing")
-	}
 	if headErr == nil && head.CurrentTime.After(f.latestHeadTime) {
 		f.latestHeadTime = head.CurrentTime
 	}

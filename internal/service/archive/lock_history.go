@@ -38,6 +38,9 @@ type Tenure struct {
 	Lease    int64
 	Owner    []byte
 	UserName string
+	// A transfer keeps the key's value and its user. FormerOwner then has that value in place of Owner, and UserName is
+	// empty, unless the new holder writes its own.
+	FormerOwner []byte
 	// With HasEarlierBegin, BeginTime is that of the base in which the holder was found.
 	BeginTime       time.Time
 	HasEarlierBegin bool
@@ -48,6 +51,8 @@ type Tenure struct {
 	EndUserName string
 
 	hasNotice, isBroken bool
+	// isInherited means that the key still has the value of FormerOwner.
+	isInherited bool
 }
 
 // LockHistory lists the tenures of one lock in the order of their grants.
@@ -117,13 +122,20 @@ func (r *tenureRecorder) recordStep(step replica.Step) (continues bool) {
 	r.revision = r.follower.GetRevision()
 	r.holders = r.follower.Machine.AppendHolders(r.holders[:0], r.name)
 	newHolders := r.holders
+	var transferredTokens []int64
 	r.openTenures = slices.DeleteFunc(r.openTenures, func(tenure *Tenure) bool {
 		index := slices.IndexFunc(newHolders, func(holder fsm.Holder) bool {
 			return holder.CreateRevision == tenure.Token && bytes.Equal(holder.Key, tenure.Key)
 		})
 		if index < 0 || newHolders[index].Lease != tenure.Lease {
 			r.endTenure(tenure, step, index >= 0)
+			if index >= 0 && step.Kind == command.KindTransfer {
+				transferredTokens = append(transferredTokens, tenure.Token)
+			}
 			return true
+		}
+		if tenure.isInherited {
+			tenure.recordOwner(getOwner(&newHolders[index]), step)
 		}
 		if newHolders[index].HasNotice && !tenure.hasNotice {
 			tenure.hasNotice = true
@@ -136,23 +148,43 @@ func (r *tenureRecorder) recordStep(step replica.Step) (continues bool) {
 		return false
 	})
 	for index := range newHolders {
-		r.beginTenure(&newHolders[index])
+		r.beginTenure(&newHolders[index], slices.Contains(transferredTokens, newHolders[index].CreateRevision))
 	}
 	return true
 }
 
-func (r *tenureRecorder) beginTenure(holder *fsm.Holder) {
+// getOwner returns a copy of the text that identifies holder.
+func getOwner(holder *fsm.Holder) []byte {
+	var job coordinationpb.Job
+	if holder.IsWorker && proto.Unmarshal(holder.Value, &job) == nil {
+		return job.Owner
+	}
+	return bytes.Clone(holder.Value)
+}
+
+// recordOwner ends the inheritance if step has replaced the former owner's text.
+func (t *Tenure) recordOwner(owner []byte, step replica.Step) {
+	if !bytes.Equal(owner, t.FormerOwner) {
+		t.Owner = owner
+		t.UserName = step.UserName
+		t.FormerOwner = nil
+		t.isInherited = false
+	}
+}
+
+func (r *tenureRecorder) beginTenure(holder *fsm.Holder, isInherited bool) {
 	tenure := &Tenure{
 		Key: bytes.Clone(holder.Key), Token: holder.CreateRevision, Lease: holder.Lease,
-		Owner: bytes.Clone(holder.Value), UserName: holder.UserName,
-		BeginTime: r.follower.GetTime(), Reason: EndNone, hasNotice: holder.HasNotice,
+		BeginTime: r.follower.GetTime(), Reason: EndNone, hasNotice: holder.HasNotice, isInherited: isInherited,
+	}
+	if isInherited {
+		tenure.FormerOwner = getOwner(holder)
+	} else {
+		tenure.Owner = getOwner(holder)
+		tenure.UserName = holder.UserName
 	}
 	// A restore also makes leases unrenewable, but it deletes all keys other than the lock's own name.
 	tenure.isBroken = holder.HasNotice && !bytes.Equal(holder.Key, r.name)
-	var job coordinationpb.Job
-	if holder.IsWorker && proto.Unmarshal(holder.Value, &job) == nil {
-		tenure.Owner = job.Owner
-	}
 	if len(r.tenures) == cap(r.tenures) && tenure.BeginTime.Before(r.since) {
 		r.dropEarlyTenures()
 	}
