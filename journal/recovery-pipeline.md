@@ -89,7 +89,9 @@ Three replicas with a limit of 768 MiB and 83% of the quota in use, on tmpfs and
   That may be the cause of the slow indexing above, which was not measured again.
 - **A waiting `Lock` call delayed the reopening by 4 to 5 s,** because the stopped replica retried its withdrawal. Under writes it then needed another snapshot.
   With both fixes, the time from a resume until the replica was ready fell from 8.1-10.9 s to 1.0-1.3 s, in four rounds each.
-- **Open:** a stalled backup under overwrites can fill a disk that has no room for a second copy of the data. The replica's next save then fails, and it exits.
+- **A stalled backup under overwrites could fill a disk** that had no room for a second copy of the data. The replica's next save then failed, and it exited.
+  A stream that has files, or needs them, now fails and removes them once less than 256 MiB is free (`TestStreamRemovesItsFilesBeforeDiskIsFull`).
+  A check before each file alone would miss a save that grows later. Reserving the whole size of the WAL and of a save would refuse transfers on a disk of the documented size.
 
 49 rounds of kills, pauses and shutdowns during transfers, 20 of them while the replicas alternated between 0.4 and this release, lost no write and gave no stale read.
 

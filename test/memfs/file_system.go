@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -246,6 +247,9 @@ func (m *FS) CountLinks(path string) (linkCount int, err error) {
 	})
 	return linkCount, err
 }
+
+// GetFreeBytes implements vfs.FS. Only a FaultHook makes the disk full.
+func (m *FS) GetFreeBytes(string) (int64, error) { return math.MaxInt64, nil }
 
 // GenerateID implements vfs.FS.
 func (m *FS) GenerateID() (id [16]byte) {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"quorate/internal/platform/clock"
@@ -16,6 +18,9 @@ import (
 const (
 	// spillInterval is the period of the check of the memory that an Outgoing retains.
 	spillInterval = 20 * time.Millisecond
+	// minFreeDiskBytes is the free space below which an Outgoing fails and removes its files, because a failed write of
+	// the WAL or of a save stops the replica. It exceeds what those write in a spillInterval.
+	minFreeDiskBytes = 256 << 20
 	// minConcurrentHashBytes is the size from which a SHA-256 costs more than starting a goroutine.
 	minConcurrentHashBytes = 64 << 10
 )
@@ -159,7 +164,7 @@ func (o *Outgoing) startSpilling() (stop func()) {
 }
 
 // spillChunks moves some of the excess of released chunks to the disk, and reports whether there was any.
-// It selects those that the stream needs last.
+// It selects those that the stream needs last. It fails a stream that uses a nearly full disk.
 func (o *Outgoing) spillChunks() (hasExcess bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -173,21 +178,40 @@ func (o *Outgoing) spillChunks() (hasExcess bool) {
 			excess = append(excess, index)
 		}
 	}
-	if len(excess) == 0 {
+	hasFile := func(blob blobInfo) bool { return blob.FileNumber != 0 }
+	if len(excess) == 0 && !slices.ContainsFunc(o.spilledBlobs, hasFile) {
+		return false
+	}
+	if err := o.store.checkFreeSpace(); err != nil {
+		o.failStream(err)
 		return false
 	}
 	excess = excess[max(len(excess)-parallelFileCount, 0):]
-	o.spillError = vfs.RunParallel(o.store.fileSystem, len(excess), func(task int) error {
+	err := vfs.RunParallel(o.store.fileSystem, len(excess), func(task int) error {
 		index := excess[task]
 		chunk := o.blobs[index]
 		o.blobs[index] = nil
 		return o.store.stageBlob(&o.spilledBlobs[index], chunk, vfs.AllocateBlocks(min(len(chunk), reducedWriteBytes)))
 	})
-	if o.spillError != nil {
-		// The stream has failed. On a full disk, the removal returns the space to the WAL.
-		clear(o.blobs)
-		o.store.removeStagedBlobs(o.spilledBlobs...)
-		clear(o.spilledBlobs)
+	if err != nil {
+		o.failStream(err)
 	}
-	return true
+	return len(excess) > 0
+}
+
+// failStream releases the memory and the files of the unsent blobs. The caller holds o.mutex.
+func (o *Outgoing) failStream(err error) {
+	o.spillError = err
+	clear(o.blobs)
+	o.store.removeStagedBlobs(o.spilledBlobs...)
+	clear(o.spilledBlobs)
+}
+
+func (s *Store) checkFreeSpace() error {
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	if err == nil && freeBytes < minFreeDiskBytes {
+		return fmt.Errorf("%d MiB are free, and the replica reserves %d MiB: %w",
+			freeBytes>>20, minFreeDiskBytes>>20, syscall.ENOSPC)
+	}
+	return err
 }

@@ -179,3 +179,42 @@ func TestFullDiskFailsStreamAndReleasesItsMemory(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, syscall.ENOSPC)
 	}
 }
+
+// sizedFileSystem reports freeBytes as its free space.
+type sizedFileSystem struct {
+	vfs.FS
+	freeBytes int64
+}
+
+func (f *sizedFileSystem) GetFreeBytes(string) (int64, error) { return f.freeBytes, nil }
+
+// The replica's own writes can use up the free space at any time, also after the stream has written its last file.
+func TestStreamRemovesItsFilesBeforeDiskIsFull(t *testing.T) {
+	for _, spillCount := range []int{0, 1, 100} {
+		fileSystem := &sizedFileSystem{FS: memfs.New(rand.New(rand.NewPCG(1, 0))), freeBytes: minFreeDiskBytes}
+		store := openStore(t, fileSystem, testDirectory)
+		outgoing, _, countRetained := newReleasedStream(t, store)
+		for range spillCount {
+			outgoing.spillChunks()
+		}
+		if fileCount := countFiles(t, store); (fileCount > 0) != (spillCount > 0) {
+			t.Fatalf("%d spills wrote %d files", spillCount, fileCount)
+		}
+		fileSystem.freeBytes--
+		outgoing.spillChunks()
+		if chunkCount, fileCount := countRetained(), countFiles(t, store); chunkCount != 0 || fileCount != 0 {
+			t.Errorf("%d chunks and %d files remain after %d spills, expected none", chunkCount, fileCount, spillCount)
+		}
+		if err := outgoing.WriteStream(io.Discard, FormatBackup); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("error after %d spills is %v, expected %v", spillCount, err, syscall.ENOSPC)
+		}
+	}
+}
+
+func TestStreamThatFitsInMemoryNeedsNoFreeSpace(t *testing.T) {
+	store := openStore(t, &sizedFileSystem{FS: memfs.New(rand.New(rand.NewPCG(1, 0)))}, testDirectory)
+	outgoing, _, _ := newReleasedStream(t, store)
+	outgoing.getMaxRetainedBytes = func() int64 { return 1 << 30 }
+	outgoing.spillChunks()
+	testutil.RequireNoError(t, outgoing.WriteStream(io.Discard, FormatBackup))
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -89,6 +90,18 @@ func (osFileSystem) CountLinks(path string) (int, error) {
 		return 0, err
 	}
 	return int(info.Sys().(*syscall.Stat_t).Nlink), nil
+}
+
+func (osFileSystem) GetFreeBytes(path string) (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	// A file system without a size limit, such as ramfs, reports no blocks.
+	if status.Blocks == 0 {
+		return math.MaxInt64, nil
+	}
+	return int64(status.Bavail) * status.Frsize, nil
 }
 
 func (osFileSystem) GenerateID() (id [16]byte) {

@@ -37,6 +37,8 @@ type FS interface {
 	Link(oldPath, newPath string) error
 	// CountLinks returns the number of names of the file at path.
 	CountLinks(path string) (int, error)
+	// GetFreeBytes returns the space that this process may still use on the device of path.
+	GetFreeBytes(path string) (int64, error)
 	// GenerateID returns 128 random bits. A simulated file system derives them from its seed.
 	GenerateID() [16]byte
 	// IsSimulated reports that callers must be deterministic: no goroutines and no sleeps.
