@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tests.** `TestLockCommandStopsAndContinuesWithItsCommand`, `TestLockCommandLendsTerminalToPrompt`.
+
+**Ctrl-C and `queue work`.** Once a job's command had the terminal, Ctrl-C reached only its process group, and the worker claimed the next job.
+The worker now exits if such a command ends with the code of SIGINT, much as a shell's loop does (`TestKeyboardInterruptOfJobWithTerminalEndsQueueWorker`).

@@ -99,6 +99,7 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
 	exitCode, err := job.WaitForCommand(ctx)
+	o.wasInterruptedByKeyboard = job.WasInterruptedByKeyboard()
 	if errors.Is(err, supervisor.ErrNotStarted) {
 		// The guard has printed the cause.
 		return fmt.Errorf("%w: %w", err, exitCommandNotFound)

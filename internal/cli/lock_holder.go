@@ -42,6 +42,8 @@ type holderOptions struct {
 	hasExternalWork   bool
 	isSuspendable     bool
 	suspensionTimeout time.Duration
+	// wasInterruptedByKeyboard means that Ctrl-C has ended the last command of runUnderGuard.
+	wasInterruptedByKeyboard bool
 }
 
 func addHolderFlags(command *cobra.Command) *holderOptions {

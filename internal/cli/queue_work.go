@@ -88,7 +88,7 @@ func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name
 		_ = job.Release()
 		exitCode, hasExitCode := errors.AsType[exitCodeError](err)
 		// A command that cannot start would use up the attempts of every item.
-		canContinue := hasExitCode && !errors.Is(err, supervisor.ErrNotStarted)
+		canContinue := hasExitCode && !errors.Is(err, supervisor.ErrNotStarted) && !o.wasInterruptedByKeyboard
 		if !canContinue || finishedCount == o.jobCount || command.Context().Err() != nil {
 			return err
 		}

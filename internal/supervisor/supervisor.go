@@ -50,6 +50,8 @@ type Supervisor struct {
 	lossTime              time.Duration
 	isInterrupted         bool
 	wasLostWhileSuspended bool
+	// wasInterruptedByKeyboard is set when the command has ended.
+	wasInterruptedByKeyboard bool
 	// startErr is nil or ErrNotStarted.
 	startErr error
 
@@ -197,8 +199,13 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 			return 0, fmt.Errorf("%w: %w", errUnkillable, s.GetLossCause())
 		}
 	}
+	s.wasInterruptedByKeyboard = s.job.isLent && exitCode == signalExitCodeBase+int(syscall.SIGINT)
 	return exitCode, s.startErr
 }
+
+// WasInterruptedByKeyboard reports whether the command had the terminal and ended with the exit code of SIGINT.
+// Ctrl-C signals only the process group that has the terminal, so this process has then received no signal.
+func (s *Supervisor) WasInterruptedByKeyboard() bool { return s.wasInterruptedByKeyboard }
 
 func (s *Supervisor) updateSchedule() {
 	// The last tenth of the TTL covers NTP's largest slew, 1/12.

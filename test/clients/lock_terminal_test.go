@@ -74,3 +74,15 @@ func TestLockCommandLendsTerminalToPrompt(t *testing.T) {
 	terminal.writeInput("input\n")
 	terminal.waitForLog("input\ncode 0")
 }
+
+// Without the terminal, the exit code of SIGINT is an ordinary failure, which the first attempt shows.
+func TestKeyboardInterruptOfJobWithTerminalEndsQueueWorker(t *testing.T) {
+	t.Parallel()
+	const job = `[ $QUORATE_JOB_ATTEMPT = 1 ] && exit 130; read line < /dev/tty; echo "$line"; read line < /dev/tty`
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`"$0" queue submit jobs value; "$0" queue work jobs -- sh -c '`+job+`' >> "$1"; echo "code $?" >> "$1"`)
+	terminal.writeInput("input\n")
+	terminal.waitForLog("input")
+	terminal.writeInput("\x03")
+	terminal.waitForLog(fmt.Sprintf("input\ncode %d", 128+syscall.SIGINT))
+}
