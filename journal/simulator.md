@@ -78,5 +78,7 @@ Since appends carry the log time, the first two seeds pass without a fix, as do 
 Neither of the first two has a cause that real processes share. A replica's window is at least 1 MiB, and exceeding it would lift the bound on a follower's memory.
 In seed 7948 the leader has restarted, and its appends wait behind the frames of its former process, which a new TCP connection does not. The seed passes if a start resets that order.
 
+Seed 200001201 still fails as 6291 did, with a window of 1,000 bytes and syncs of up to 100 ms: `TestKnownIssueMemberWithSmallWindowCatchesUpLate`.
+
 **Failed attempt.** A follower measures the leader's queue only from the first append of a term. Measuring from the first heartbeat did not help seed 7948:
 two of the four followers are unverified, so no majority can replace that leader.

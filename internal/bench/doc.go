@@ -156,7 +156,8 @@
 //     name.
 //   - --replicas, --server-cores: The replicas divide these cores evenly. The default is the first 3 per replica, if
 //     any are left over.
-//   - --client-cores, --processes: The generator processes divide these cores. The default is the rest.
+//   - --client-cores, --processes: The generator processes divide these cores. The default is the rest. If
+//     proxies share them and they are 8 or more, it omits the core that takes the disk's interrupts.
 //   - --topology: Without it, the default is plaintext and direct, and --tls, --auth and --proxies each add their part.
 //   - --data-dir, --output-dir: The disk under test, and where results, logs and profiles are kept.
 //

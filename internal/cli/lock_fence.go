@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -126,6 +127,10 @@ func commitFenced(
 		allReads = append(allReads, clientv3.OpGet(string(held.Key), clientv3.WithKeysOnly()))
 	}
 	response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
+	if errors.Is(err, rpctypes.ErrTooManyOps) {
+		return nil, fmt.Errorf("%w: the write needs %d comparisons, %d of them for locks: "+
+			"hold fewer locks, or raise the cluster's --max-txn-ops", err, len(allComparisons), len(fences))
+	}
 	if err != nil || response.Succeeded {
 		return response, err
 	}

@@ -184,9 +184,11 @@ func TestKnownIssueGRPCProxyDropsRefusalOfEtcd(t *testing.T) {
 	<-logInUser(t, c, "worker", endpoint).Watch(ctx, "jobs/a", clientv3.WithCreatedNotify())
 	store := logInUser(t, c, "root", endpoint)
 	testutil.RequireResult(store.Put(ctx, "other", ""))(t)
-	select {
-	case <-store.Watch(ctx, "other", clientv3.WithRev(2)):
-	case <-time.After(5 * time.Second):
+	// Watch itself blocks until the creation is answered.
+	watchContext, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	<-store.Watch(watchContext, "other", clientv3.WithRev(2))
+	if watchContext.Err() != nil {
 		t.Fatal("the watch has neither delivered its event nor ended after 5 s")
 	}
 }

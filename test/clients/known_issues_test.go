@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -36,4 +39,27 @@ func TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard(t *testing.T
 	testutil.RequireNoError(t, syscall.Kill(f.guardID, syscall.SIGKILL))
 	f.holder.SendSignal(syscall.SIGKILL)
 	requireEndBeforeNextHolder(t, f.Cluster, f.worker.Pid)
+}
+
+// The key of a set's waiter or holder is under the lowest name, so that the permissions for the names cover it.
+func TestKnownIssueMutexWaitsForHolderOfOtherNameOfSet(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	store := openLibrary(t, client.Config{Endpoints: c.GetEndpoints(), TTL: 10 * time.Minute})
+	lowest := testutil.RequireResult(store.Lock(t.Context(), "jobs/a"))(t)
+	testutil.RequireResult(store.LockAny(t.Context(), "jobs/a", "jobs/b"))(t)
+	testutil.RequireNoError(t, lowest.Unlock())
+	session := testutil.RequireResult(concurrency.NewSession(c.NewClient()))(t)
+	defer session.Close()
+	if err := concurrency.NewMutex(session, "jobs/a").TryLock(t.Context()); err != nil {
+		t.Errorf("TryLock of the free name jobs/a returned %v, expected nil", err)
+	}
+}
+
+// A transaction has at most 128 comparisons by default, and each name needs one.
+func TestKnownIssueConditionalPutFailsUnderLargestLockGroup(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	expectExit(t, startPutUnderLargestLockGroup(t), 0, `\d+`)
 }

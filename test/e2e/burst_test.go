@@ -88,3 +88,23 @@ func TestBurstOfLargeReadsIsAnswered(t *testing.T) {
 		}
 	})
 }
+
+// The proxy takes seconds to receive the burst, and treats that as a lasting excess. See journal/bursts.md.
+func TestKnownIssueSlowProxyRefusesPartOfBurstOfLargePuts(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit", "4GiB"}})
+	rackProxy := c.StartProxy()
+	hostProxy := c.StartProxyTo([]string{rackProxy.ClientAddress})
+	clients := make([]*clientv3.Client, 32)
+	for index := range clients {
+		clients[index] = hostProxy.NewClient()
+		putValue(t, clients[index], "key", "")
+	}
+	hostProxy.LimitCPU(0.05)
+	request := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 1<<20)}
+	runBurst(t, clients, 96, func(ctx context.Context, kv pb.KVClient, _ int) error {
+		_, err := kv.Put(ctx, request)
+		return err
+	})
+}
