@@ -114,6 +114,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [read-order](read-order.md) | A read follows only the writes of its proxy that can change it |
 | [routing](routing.md) | Leaving a slow upstream, hedging, and when not to move |
 | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| [calls-behind-events](calls-behind-events.md) | Why the writes of `broadcast` took seconds; a connection for the feed, and PINGs before events |
 | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
 | [large-responses](large-responses.md) | Large reads and lists through a proxy |
 | [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |

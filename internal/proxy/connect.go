@@ -41,6 +41,7 @@ var probeMethod = rpc.NewMethod(wire.ProbeMethod)
 type upstreamLinks struct {
 	control *link
 	// data has one link for each poller, and then a second one for each, which carries the large responses of reads.
+	// The last one carries the feed, on the first poller.
 	data []*link
 	// movedProbeTime is the start of the latest probe during which the routing moved the calls.
 	movedProbeTime time.Duration
@@ -92,7 +93,8 @@ func (p *Proxy) connectLinks(
 		control.releaseReference()
 		return nil, 0, err
 	}
-	data, errs := make([]*link, 2*p.options.CoreCount), make([]error, 2*p.options.CoreCount)
+	data := make([]*link, 2*p.options.CoreCount+1)
+	errs := make([]error, len(data))
 	// An upstream that cannot accept one data link gets no burst of handshakes.
 	if data[0], errs[0] = p.connectDataLink(ctx, target, 0, control); errs[0] == nil {
 		var attempts sync.WaitGroup

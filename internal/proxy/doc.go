@@ -18,6 +18,7 @@
 //     renewals have 256 of their own.
 //   - Wait, Lock, Election: Run in the first proxy, on the calls above.
 //   - Watch: One upstream stream carries each event once, whoever subscribes. A replica authorizes every new watch.
+//     That stream has a connection of its own, so no call waits behind its events.
 //   - Watch from an old revision: Served from the recent events in memory, or fetched in pages.
 //   - MemberList: Has the proxy's own URL as each member's client URL, so a client that synchronizes its endpoints
 //     stays. `quorate member list` shows the replicas'.
@@ -68,7 +69,7 @@
 //
 // On a Unix socket, a frozen writer delays the other workers by 40 ms and a slow one by up to 1 s. It holds its share
 // of the window for 100 ms. A write whose client is silent for 3 s fails with `there is no connection available`, and
-// is not executed.
+// is not executed. The events of a worker that is behind its watches pause while it answers the PINGs.
 //
 // Calls on users, roles and members have no numbers. A proxy sends them one at a time, which orders them among
 // themselves unless the upstream connection fails. A read barrier precedes each change, so it avoids a frozen upstream.

@@ -206,6 +206,12 @@ func (p *Proxy) acquireBulkLink(pollerIndex int) *link {
 	return p.routing.active.Load().getDataLink(p.options.CoreCount + pollerIndex%p.options.CoreCount).acquireReference()
 }
 
+// acquireFeedLink is acquireActiveLink for the feed. Its link carries no call, because the events can exceed the path's
+// capacity for any length of time (journal/calls-behind-events.md).
+func (p *Proxy) acquireFeedLink() *link {
+	return p.routing.feed.Load().getDataLink(2 * p.options.CoreCount).acquireReference()
+}
+
 // Connect implements route.Network.
 func (r *routing) Connect(u *route.Upstream) {
 	isNeeded := func(status *batchrpc.Status) bool { return r.router.HandleFirstStatus(u, status) }

@@ -17,7 +17,7 @@ type watchUpstream struct{ proxy *Proxy }
 
 // OpenStream returns nil while there is no upstream.
 func (u watchUpstream) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	l := u.proxy.routing.feed.Load().getDataLink(0).acquireReference()
+	l := u.proxy.acquireFeedLink()
 	if l == nil {
 		return nil
 	}

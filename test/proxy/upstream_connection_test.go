@@ -151,7 +151,7 @@ func checkPutOnSilentConnection(t *testing.T, valueBytes int) {
 	testutil.RequireResult(client.Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)
 }
 
-// In turn, the 17 connections would take longer than the 5 s after which calls fail.
+// In turn, the 18 connections would take longer than the 5 s after which calls fail.
 func TestProxyOpensUpstreamConnectionsConcurrently(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
@@ -168,5 +168,41 @@ func TestProxyOpensUpstreamConnectionsConcurrently(t *testing.T) {
 	})
 	if c.StartProxyTo([]string{address}, "--cores", "8"); !isConcurrent.Load() {
 		t.Error("the proxy opened at most 2 connections at a time, expected more")
+	}
+}
+
+// A response would otherwise wait behind all events that the connection has accepted.
+func TestEventsShareNoConnectionWithResponses(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	var eventCount, responseCount, sharedCount atomic.Int64
+	address := startRelay(t, c.StartProxy().ClientAddress, func(_ int, client, server net.Conn) {
+		go func() { _, _ = io.Copy(server, client) }()
+		var hasEvent, hasResponse bool
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if bytes.Contains(data, []byte("watched value")) {
+				hasEvent = true
+				eventCount.Add(1)
+			}
+			if bytes.Contains(data, []byte("previous value")) {
+				hasResponse = true
+				responseCount.Add(1)
+			}
+			if hasEvent && hasResponse {
+				sharedCount.Add(1)
+			}
+			return client.Write(data)
+		}), server)
+	})
+	client := c.StartProxyTo([]string{address}, "--compression", "none").NewClient()
+	testutil.RequireResult(client.Put(ctx, "key", "previous value"))(t)
+	events := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	<-events
+	testutil.RequireResult(client.Get(ctx, "key"))(t)
+	testutil.RequireResult(client.Put(ctx, "key", "watched value", clientv3.WithPrevKV()))(t)
+	<-events
+	if eventCount.Load() == 0 || responseCount.Load() == 0 || sharedCount.Load() != 0 {
+		t.Errorf("the relay saw %d events and %d responses, and both on one connection %d times; expected both, but on different connections",
+			eventCount.Load(), responseCount.Load(), sharedCount.Load())
 	}
 }

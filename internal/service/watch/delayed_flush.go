@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/wire"
 )
 
 const (
@@ -22,11 +21,9 @@ const (
 // leave in a write that their connection makes anyway, for another response, and cost no packet of their own.
 type delayedFlusher struct {
 	// flushDelay is 0 while nothing is postponed.
-	flushDelay time.Duration
-	// feedFlushDelay is the same for the updates of feeds.
-	feedFlushDelay time.Duration
-	delayedQueues  queue[*delayedQueue]
-	freeQueues     []*delayedQueue
+	flushDelay    time.Duration
+	delayedQueues queue[*delayedQueue]
+	freeQueues    []*delayedQueue
 }
 
 type delayedQueue struct {
@@ -46,23 +43,6 @@ func (s *shard) selectLiveQueue(d *delivery) *rpc.FlushQueue {
 		return s.flushQueue
 	}
 	return s.selectDelayedQueue(delay)
-}
-
-// selectUpdateQueue returns the flush queue for the feed's pending update. One with only a few ordinary events can
-// leave with the next response to the proxy's reads, which use the same connection.
-func (f *feed) selectUpdateQueue() *rpc.FlushQueue {
-	owner := f.stream.shard
-	update := &f.update
-	isAwaited := update.IsRefreshed || len(update.Replies)+len(update.RevokedIDs)+len(update.Gaps)+len(update.Events) > 0
-	if isAwaited || !f.isLive() || f.spanBytes > maxDelayedBytes {
-		return owner.flushQueue
-	}
-	for _, span := range f.spans {
-		if wire.MayHaveContenderState(owner.roundEvents[span.offset:span.endOffset]) {
-			return owner.flushQueue
-		}
-	}
-	return owner.selectDelayedQueue(owner.feedFlushDelay)
 }
 
 func (s *shard) selectDelayedQueue(delay time.Duration) *rpc.FlushQueue {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
@@ -173,19 +172,18 @@ func (f *feed) flushFeed() bool {
 	f.sentRevision = f.update.Header.Revision
 	f.setUnchangedRevisions()
 	f.update.HasContenderStates = f.hasContenderStates()
-	flushQueue := f.selectUpdateQueue()
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
 	f.dropEvents()
 	f.update, f.hasUpdate = wire.FeedResponse{}, false
-	return f.sendPage(flushQueue, &Page{Events: owner.message, IsTransient: true}, len(owner.message))
+	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
 }
 
 // sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.
-func (f *feed) sendPage(flushQueue *rpc.FlushQueue, page *Page, byteCount int) bool {
+func (f *feed) sendPage(page *Page, byteCount int) bool {
 	owner := f.stream.shard
 	owner.statistics.responseCount.Add(1)
-	sentBytes := f.stream.sendParts(flushQueue, page.Events[:byteCount], 0)
+	sentBytes := f.stream.sendParts(owner.flushQueue, page.Events[:byteCount], 0)
 	if f.blockTime = 0; sentBytes < byteCount {
 		f.markBlocked()
 		f.unsentPage = owner.holdPage(page)
@@ -229,7 +227,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	response.HasContenderStates = f.hasContenderStates()
 	owner.message = response.AppendPrefix(owner.message[:0])
 	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
-	f.sendPage(owner.flushQueue, page, byteCount)
+	f.sendPage(page, byteCount)
 	r.endRead()
 	s.addQueuedBytes(-requestOverheadBytes)
 }

@@ -54,8 +54,3 @@ func getRoundInterval(rate int64, feedCount int) time.Duration {
 func getFlushDelay(rate int64) time.Duration {
 	return min(time.Duration(max(rate-maxUndelayedRate, 0))*flushDelayPerRate, maxFlushDelay)
 }
-
-// getFeedFlushDelay rises as steeply as the interval of a shard with feeds.
-func getFeedFlushDelay(rate int64) time.Duration {
-	return min(time.Duration(max(rate-maxUnpacedRate, 0))*feedIntervalPerRate, maxFlushDelay)
-}

@@ -87,7 +87,6 @@ func (s *shard) startRound() {
 	if s.isPaced {
 		rate := s.pacer.measureRate(s.now)
 		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, int(s.feedCount.Load())), getFlushDelay(rate)
-		s.feedFlushDelay = getFeedFlushDelay(rate)
 	}
 }
 

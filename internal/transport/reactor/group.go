@@ -55,9 +55,10 @@ func (g *Group) GetPollers() []*Poller { return g.pollers }
 
 // SelectPoller returns the poller for a new socket, which stays there. Each round over the pollers starts at
 // the next one, so that clients that alternate between busy and idle connections do not leave some pollers idle.
+// Each cycle of such rounds does so too, because a host proxy opens four connections, and its upstream often has two pollers.
 func (g *Group) SelectPoller() *Poller {
 	count, pollerCount := g.assignedCount.Add(1)-1, uint64(len(g.pollers))
-	return g.pollers[(count+count/pollerCount)%pollerCount]
+	return g.pollers[(count+count/pollerCount+count/(pollerCount*pollerCount))%pollerCount]
 }
 
 // Close stops the pollers and ends their sockets.

@@ -135,6 +135,9 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	if len(c.confirmations.pending) > 0 {
 		c.sendConfirmationPingLocked(flushQueue)
 	}
+	if c.eventHold.isActive() {
+		flushQueue.Defer((*eventHoldCheck)(c))
+	}
 	return true
 }
 

@@ -77,6 +77,7 @@ type writerState struct {
 	bytesSinceProbeAck int
 	progressPings      progressPings
 	eventWindow        eventWindow
+	eventHold          eventHold
 }
 
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.
@@ -282,6 +283,7 @@ func (c *connection) finishWriteLocked() {
 		c.isWriteBlocked = c.unsentBytes > 0
 	}
 	c.chargeOutputLocked()
+	c.startEventHoldLocked()
 	backlogBytes := c.output.GetLength() + c.unsentBytes
 	// Only servers pause, because two paused peers would deadlock.
 	c.isReadPaused = c.isWriteBlocked && c.server != nil && backlogBytes+c.pendingUnaryBytes >= readPauseBytes

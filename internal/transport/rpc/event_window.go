@@ -33,6 +33,9 @@ type eventWindow struct {
 }
 
 func (s *stream) getStreamWindowLocked() int {
+	if s.carriesEvents && s.connection.eventHold.isActive() {
+		return 0
+	}
 	if w := &s.connection.eventWindow; s.carriesEvents && w.dueTime != 0 {
 		return min(s.sendWindowBytes, w.creditBytes-w.sentBytes)
 	}
