@@ -43,4 +43,4 @@ With starved host proxies alone, or a starved rack proxy alone, the connection g
 **Cost.** A proxy with one core has four connections to each upstream instead of three. A feed's update can no longer leave with a response, so [its delay](one-core-rack.md) is removed; that had shown no gain.
 In two alternating runs of the deployed fleet with 75 hosts, a rack proxy took 60 and 61 µs per request before and 60 and 64 after, and a host proxy 146 and 150 against 131 and 149. The watch p50 fell from 7.2 and 5.9 to 3.9 and 4.5.
 
-**Tests.** `TestOnlyFirstPingOfTwoConfirmationsWaitsBehindEvents` and `TestConstantConfirmationsStarveNoWatch` in `rpc`; `TestEventsShareNoConnectionWithResponses` in test/proxy.
+**Tests.** `TestOnlyFirstPingOfTwoConfirmationsWaitsBehindEvents` and `TestConstantConfirmationsStarveNoWatch` in `rpc`; `TestEventsShareNoConnectionWithResponses` in test/proxy. `TestBusyShardDelaysNoFeedUpdate` replaces the test of the delay.

@@ -7,7 +7,8 @@ import (
 	"quorate/internal/wire"
 )
 
-func TestBusyShardDelaysOnlySmallUpdatesThatNoRequestAwaits(t *testing.T) {
+// A feed has a connection of its own, so no response could carry a delayed update.
+func TestBusyShardDelaysNoFeedUpdate(t *testing.T) {
 	h := newHarness(t, Options{})
 	feed := &fakeStream{harness: h}
 	feed.receiver = h.hub.AcceptFeed(nil, feed)
@@ -18,15 +19,14 @@ func TestBusyShardDelaysOnlySmallUpdatesThatNoRequestAwaits(t *testing.T) {
 	h.runUntilIdle()
 	owner := (*h.hub.shards.Load())[0]
 	for _, test := range []struct {
-		name          string
-		rate          int64
-		causeUpdate   func()
-		expectedDelay time.Duration
+		name        string
+		rate        int64
+		causeUpdate func()
 	}{
-		{"small event", 10_000, func() { h.putKeys(nil, "a") }, maxFlushDelay},
-		{"large event", 10_000, func() { h.putKeys(make([]byte, maxDelayedBytes), "a") }, 0},
-		{"reply", 10_000, func() { subscribeToKey("b") }, 0},
-		{"light load", maxUnpacedRate, func() { h.putKeys(nil, "a") }, 0},
+		{"small event", 10_000, func() { h.putKeys(nil, "a") }},
+		{"large event", 10_000, func() { h.putKeys(make([]byte, maxDelayedBytes), "a") }},
+		{"reply", 10_000, func() { subscribeToKey("b") }},
+		{"light load", maxUnpacedRate, func() { h.putKeys(nil, "a") }},
 	} {
 		h.runUntilIdle()
 		owner.pacer = roundPacer{windowStartTime: h.now, rate: test.rate, previousRate: test.rate}
@@ -36,8 +36,8 @@ func TestBusyShardDelaysOnlySmallUpdatesThatNoRequestAwaits(t *testing.T) {
 		for h.advanceTime(0); len(feed.flushed) == 0 && h.now-startTime < time.Second; {
 			h.advanceTime(time.Millisecond)
 		}
-		if delay := h.now - startTime; delay != test.expectedDelay {
-			t.Errorf("%s: the update was written after %v, expected %v", test.name, delay, test.expectedDelay)
+		if delay := h.now - startTime; delay != 0 {
+			t.Errorf("%s: the update was written after %v, expected 0", test.name, delay)
 		}
 	}
 }
