@@ -79,7 +79,7 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	// KV retries a read until its context ends, and a write only if it was certainly not applied.
+	// KV retries a call until its context ends, and never executes a write twice.
 	clientv3.KV
 
 	connection     *connection
@@ -152,7 +152,7 @@ func (c *Client) BindToCluster(ctx context.Context) context.Context {
 }
 
 // GetConnection returns the client's connection for the stubs of other services. Like KV, it repeats a call
-// only if that is a read, a grant of a lease without an ID, or was certainly not executed.
+// only if that is a read, a numbered write or a grant of a lease without an ID, or was certainly not executed.
 func (c *Client) GetConnection() grpc.ClientConnInterface { return c.connection }
 
 // Close releases all locks, closes all sessions and stops all caches. After an error, the leases expire by themselves.

@@ -78,8 +78,11 @@ func newConnection(config Config) (*connection, error) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *connection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	isRestarted := false
 	canRepeat := isRepeatable(request)
+	if !canRepeat && isNumberable(request) {
+		return c.sendNumberedWrite(ctx, method, request, response)
+	}
+	isRestarted := false
 	return c.sendRequest(ctx, canRepeat, func(ctx context.Context, l *link) error {
 		if isRestarted {
 			l.restartedCallCount.Add(1)
@@ -221,7 +224,7 @@ func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) er
 			return newRefusalError(rpctypes.ErrorDesc(err))
 		}
 	case status.Code(err) == codes.Canceled && l.ctx.Err() != nil:
-		return status.Error(codes.Unavailable, "the endpoint stopped answering")
+		return errLinkLeft
 	}
 	return err
 }

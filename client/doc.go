@@ -73,18 +73,25 @@
 // A client uses one connection, to a random endpoint, and keeps a spare one. When a request is late, it compares the
 // two by linearizable reads, and moves if the other is much faster. It thus leaves a frozen, cut-off or slow server,
 // usually within a second, and stays while the whole cluster is slow. The other connection may go to the same endpoint,
-// so that can be a load balancer, or a name with several addresses. A move repeats reads and the commands of locks at
-// once. Other writes wait 0.5 s for a silent server, and then fail with ErrOutcomeUnknown: use a proxy to avoid that. A
-// read that a move has interrupted is not interrupted by the next one, so a large response also arrives over a narrow
-// link. If its second server freezes too, it waits up to 15 s.
+// so that can be a load balancer, or a name with several addresses. A move repeats reads, the commands of locks and
+// numbered writes at once. Other writes wait 0.5 s for a silent server, and then fail with ErrOutcomeUnknown. A call
+// that a move has interrupted is not interrupted by the next one, so a large response also arrives over a narrow link.
+// If its second server freezes too, it waits up to 15 s.
 //
 // Renewals have a connection of their own, so they do not wait behind the client's large responses. One that is late by
 // 10% of the TTL is also sent on the main connection, and then to one more endpoint at every further 10%.
 //
 // Reads and the commands of locks are sent again. A delayed copy has no effect, so a Lock call that returned an error
-// cannot take the lock later. A Put, Delete, Txn, Commit or Add is sent again only after a refusal, which proves that
-// it was not executed. If it may have been, the error is ErrOutcomeUnknown. It also matches the error of an ended
-// context, but never that context's cause, such as ErrLockLost.
+// cannot take the lock later.
+//
+// A Put, Delete, Txn, Commit or Add that goes to a replica has a number, under which the cluster executes it once. It
+// is sent again until its outcome is known or its context ends. Each concurrent write needs a write session, which costs
+// one commit and ends after 10 idle minutes. A write has no number if it goes to a proxy, before cluster version 5, or
+// beyond 1,024 concurrent writes of a client or 32,768 sessions in use. It is then sent again only after a refusal,
+// which proves that it was not executed.
+//
+// If a write may have been executed, its error is ErrOutcomeUnknown. That also matches the error of an ended context,
+// but never that context's cause, such as ErrLockLost.
 //
 // # Another cluster
 //

@@ -153,6 +153,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [python-asyncio](python-asyncio.md) | One definition of each method for threads and tasks; the public watch |
 | [python-primitives](python-primitives.md) | Suspension, work queues and transfers in Python |
 | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
+| [numbered-client-writes](numbered-client-writes.md) | Repeating a direct client's write after its replica has frozen |
 
 ### Operations
 

@@ -42,7 +42,7 @@ and one of `Lock` and `Unlock`. These are the ranges of each loop's longest gap 
 | Put | 173-230 | 770-800, one failure each | 729-769, one failure each |
 
 A read waited for the 500 ms of silence that only a write needs. It is now repeated when the client moves, and so is the grant of a lease.
-**Puts miss the target.** One that a frozen leader may have received can be repeated only with a numbered write session, as a proxy has.
+Puts missed the target until they [got numbers](numbered-client-writes.md).
 
 ## The wrong guess: that probes are cheap
 

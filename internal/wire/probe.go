@@ -1,5 +1,10 @@
 package wire
 
+import "google.golang.org/protobuf/encoding/protowire"
+
+// probeWriteNumbersField is the field of a probe's response that holds Lineage.AcceptsWriteNumbers.
+const probeWriteNumbersField = 16
+
 // ProbeAncestorField is the repeated field of a probe's response that holds Lineage.AncestorIDs.
 const ProbeAncestorField = 14
 
@@ -29,6 +34,14 @@ func DecodeHistoryClaim(message []byte) (HistoryClaim, error) {
 type Lineage struct {
 	Header      Header
 	AncestorIDs []uint64
+	// AcceptsWriteNumbers answers a probe with the metadata WriteNumberMetadataKey. Any other server would ignore
+	// the number of a write, and so execute each copy.
+	AcceptsWriteNumbers bool
+}
+
+// AppendAcceptsWriteNumbers sets Lineage.AcceptsWriteNumbers in a probe's response.
+func AppendAcceptsWriteNumbers(response []byte) []byte {
+	return append(protowire.AppendTag(response, probeWriteNumbersField, protowire.VarintType), 1)
 }
 
 // DecodeLineage ignores the other fields of a probe's response.
@@ -40,6 +53,8 @@ func DecodeLineage(response []byte) (lineage Lineage, err error) {
 			if err := lineage.Header.Decode(reader.Bytes); err != nil {
 				return Lineage{}, err
 			}
+		case probeWriteNumbersField<<3 | VarintType:
+			lineage.AcceptsWriteNumbers = reader.Varint != 0
 		case ProbeAncestorField<<3 | VarintType:
 			lineage.AncestorIDs = append(lineage.AncestorIDs, reader.Varint)
 		}

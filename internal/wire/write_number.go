@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -27,6 +28,34 @@ func AppendWriteNumber(buffer []byte, number WriteNumber) []byte {
 	}
 	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, number.Secret), number.Sequence)
 	return binary.AppendUvarint(buffer, number.Sequence-number.FirstUnanswered)
+}
+
+// WriteNumberMetadataKey carries the result of FormatMetadata in a client's write.
+const WriteNumberMetadataKey = "quorate-write-number"
+
+// FormatMetadata returns SessionID, Secret and Sequence in 16 hexadecimal digits each.
+func (n WriteNumber) FormatMetadata() string {
+	data := make([]byte, 0, metadataNumberBytes)
+	for _, value := range [...]uint64{n.SessionID, n.Secret, n.Sequence} {
+		data = binary.BigEndian.AppendUint64(data, value)
+	}
+	return hex.EncodeToString(data)
+}
+
+const metadataNumberBytes = 24
+
+// ParseWriteNumber is the inverse of FormatMetadata, for a session with one write at a time. It returns the zero value
+// if text is malformed.
+func ParseWriteNumber(text string) WriteNumber {
+	data, err := hex.AppendDecode(make([]byte, 0, metadataNumberBytes), []byte(text))
+	if err != nil || len(data) != metadataNumberBytes {
+		return WriteNumber{}
+	}
+	sequence := binary.BigEndian.Uint64(data[16:])
+	return WriteNumber{
+		SessionID: binary.BigEndian.Uint64(data), Secret: binary.BigEndian.Uint64(data[8:]),
+		Sequence: sequence, FirstUnanswered: sequence,
+	}
 }
 
 // Scanner reads consecutive untagged values. After the first malformed one, all reads return zero values.

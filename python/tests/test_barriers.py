@@ -23,10 +23,13 @@ def test_counter_returns_each_sum_once(client: quorate.Client) -> None:
         client.add_to_counter("forbidden")
 
 
-def test_unanswered_addition_is_not_repeated(client: quorate.Client, interceptors: Interceptors) -> None:
+def test_unanswered_addition_is_executed_once(client: quorate.Client, interceptors: Interceptors) -> None:
     lose_next_call(interceptors, "Add", is_executed=True)
-    with pytest.raises(quorate.OutcomeUnknownError):
-        client.add_to_counter("jobs/count")
+    if client._connection.selector.addresses[0].startswith("unix:"):
+        with pytest.raises(quorate.OutcomeUnknownError):
+            client.add_to_counter("jobs/count")
+    else:
+        assert client.add_to_counter("jobs/count") == 1
     assert client.add_to_counter("jobs/count", 0) == 1
 
 

@@ -24,12 +24,13 @@ type undoFixture struct {
 	address            string
 	client             *clientv3.Client
 	temporaryDirectory string
+	cluster            *cluster.Cluster
 }
 
 func newUndoFixture(t *testing.T) *undoFixture {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	return &undoFixture{t, c.GetEndpoints()[0], c.NewClient(), t.TempDir()}
+	return &undoFixture{t, c.GetEndpoints()[0], c.NewClient(), t.TempDir(), c}
 }
 
 func (f *undoFixture) startUndo(address, arguments string) *cluster.Process {
@@ -193,6 +194,10 @@ func TestUndoReportsKeyThatWriteWithUnknownOutcomeMayHaveRestored(t *testing.T) 
 	for name, isKilled := range map[string]bool{"Disconnected": false, "Killed": true} {
 		t.Run(name, func(t *testing.T) {
 			f, put := newUndoFixture(t), clientv3.OpPut
+			if !isKilled {
+				// A replica would resolve the outcome.
+				f.address = f.cluster.StartProxy().ClientAddress
+			}
 			restores := []clientv3.Op{put("jobs/a", "former value"), put("jobs/b", "former value")}
 			commitOperations(t, f.client, append(restores, put("jobs/c", "former value"))...)
 			revision := fmt.Sprint(commitOperations(t, f.client, clientv3.OpDelete("jobs/", clientv3.WithPrefix())))

@@ -45,6 +45,9 @@ var (
 	ErrResponseWithheld = status.Error(codes.Unavailable, appliedPrefix+"response was lost, and its credentials are no longer valid")
 )
 
+// ErrSessionEnded means that one copy of a numbered write was not executed. Another copy may have been.
+var ErrSessionEnded = status.Error(codes.Unavailable, "quorate: the write's session has ended")
+
 var (
 	// appliedPrefixes includes the texts of earlier releases.
 	appliedPrefixes = []string{appliedPrefix, "quorate: the request was executed", "rpc: call was executed"}

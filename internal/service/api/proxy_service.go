@@ -47,7 +47,7 @@ func (s *proxyService) handleProbe(flushQueue *rpc.FlushQueue, call rpc.Call, re
 	respondAfterBarrier(flushQueue, call, nil)
 }
 
-func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
+func (s *proxyService) encodeStatus(info rpc.CallInfo) ([]byte, error) {
 	b := s.backend
 	response := batchrpc.Status{Header: b.Node.GetHeader(0), LogTime: b.Node.Machine.GetLogTime(), Tier: batchrpc.ReplicaTier}
 	response.AncestorIDs = b.Node.Machine.GetOrigin().AncestorIDs
@@ -70,6 +70,10 @@ func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 				response.LeaderAddress = address
 			}
 		}
+	}
+	// A proxy forwards the metadata of a probe, but not that of a write.
+	if info.HasMetadata(wire.WriteNumberMetadataKey) && !info.HasMetadata(wire.ProxiedMetadataKey) {
+		return wire.AppendAcceptsWriteNumbers(response.Encode()), nil
 	}
 	return response.Encode(), nil
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
+	"quorate/internal/wire/writesessionpb"
 )
 
 // RegisterKV adds etcd's KV service, the Coordination service, and the methods that proxies call, to router.
@@ -21,10 +22,12 @@ func RegisterKV(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.KV_Txn_FullMethodName, e.HandleTxn)
 	router.HandleUnary(pb.KV_Compact_FullMethodName, e.BuildWriteHandler(command.KindCompact))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
+	router.HandleUnary(writesessionpb.WriteSessions_Open_FullMethodName, e.BuildWriteHandler(command.KindOpenClientSession))
 	registerProxyService(router, backend)
 	registerCoordination(router, e)
 	for _, method := range []string{
 		pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName,
+		writesessionpb.WriteSessions_Open_FullMethodName,
 	} {
 		refuseUnderOverload(router, e, method)
 	}

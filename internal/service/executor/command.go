@@ -25,7 +25,7 @@ type pendingCommand struct {
 	// writer is the caller of a refusal.
 	writer auth.Identity
 	audit  audit.Command
-	// storedSecret replaces Number.Secret in the log, once tryPropose has verified that.
+	// storedSecret replaces Number.Secret in the log, once tryPropose has verified that. Apply verifies a client's.
 	storedSecret uint64
 }
 
@@ -79,7 +79,7 @@ func (e *Executor) tryPropose(
 	}
 	c.audit = e.audit.BeginCommand(c.getCaller(), c.getConnection(), write.Write)
 	prefix := make([]byte, 0, 128)
-	if c.isNumbered() {
+	if c.isNumbered() || c.call != nil && c.Number.SessionID != 0 {
 		prefix = command.AppendWriteNumber(prefix, c.getLoggedNumber())
 	}
 	e.deferCommand(flushQueue, c.getCaller(), &groupedWaiter{command: *c}, write.Write, write.AppendPrefix(prefix, c.writer))

@@ -68,7 +68,7 @@ func (e *Executor) ReleaseReservation(reservation Reservation) {
 // request is a read or a command, and the destination of its response. Exactly one of call and stream is set.
 // It is a struct because an argument of an interface's method would escape to the heap.
 type request struct {
-	// Request has only a Body in a unary call.
+	// In a unary call, Request has only a Body, and the Number of a client's session.
 	batchrpc.Request
 	call   rpc.Call
 	stream *batchStream
@@ -94,6 +94,7 @@ func (r *request) getConnection() rpc.CallInfo {
 	return r.call
 }
 
+// isNumbered is true for a proxy's write, which must use its number even if it is refused. A client's write need not.
 func (r *request) isNumbered() bool { return r.Kind.IsWrite() && r.Number.SessionID != 0 }
 
 // failRequest answers with an error that is not apply's outcome, and so says nothing about a numbered write.

@@ -4,13 +4,25 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/service/largeread"
 	"quorate/internal/service/node"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/session"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
+)
+
+var (
+	errInvalidWriteNumber = status.Error(codes.InvalidArgument,
+		"quorate: the metadata "+wire.WriteNumberMetadataKey+" is invalid, expected a client's session ID, secret and sequence")
+	errVersionBehind = status.Error(codes.Unavailable,
+		outcome.NotProposedText+": a numbered write needs cluster version 5, which this replica has not applied")
 )
 
 func newUnaryRequest(call rpc.Call, message []byte) request {
@@ -123,6 +135,19 @@ func (e *Executor) startLargeRead(
 }
 
 func (e *Executor) startUnaryCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, write checkedWrite) {
+	if text := c.call.GetMetadata(wire.WriteNumberMetadataKey); text != "" {
+		c.Number = wire.ParseWriteNumber(text)
+		c.storedSecret = session.HashClientSecret(c.Number.Secret)
+		if !session.IsClientID(c.Number.SessionID) {
+			c.call.Fail(flushQueue, errInvalidWriteNumber)
+			return
+		}
+		if e.node.Machine.GetVersion() < fsm.VersionCoordination {
+			// The client has opened its session at that version, so this replica is behind.
+			c.call.Fail(flushQueue, errVersionBehind)
+			return
+		}
+	}
 	if write.err != nil || !e.queueLargeWrite(flushQueue, c) {
 		e.proposeUnaryCommand(flushQueue, c, write)
 	}

@@ -40,6 +40,8 @@ func (e *Executor) checkWrite(kind command.Kind, message []byte) (write fsm.Writ
 		write, err = e.node.Machine.PrepareRevoke(message)
 	case command.KindCompact:
 		write, err = fsm.PrepareCompaction(message)
+	case command.KindOpenClientSession:
+		write, err = e.node.Machine.PrepareClientSession(message)
 	case command.KindLeaseRenew:
 		_, err = wire.DecodeInt(message, wire.LeaseIDField)
 	default:

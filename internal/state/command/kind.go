@@ -22,39 +22,40 @@ type Kind byte
 
 // The values are part of the log format. Each comment names the encoding of the request.
 const (
-	KindPut              Kind = iota + 1 // etcdserverpb.PutRequest
-	KindDelete                           // etcdserverpb.DeleteRangeRequest
-	KindTxn                              // etcdserverpb.TxnRequest
-	KindCompact                          // etcdserverpb.CompactionRequest
-	KindLeaseGrant                       // etcdserverpb.LeaseGrantRequest, with a nonzero ID
-	KindLeaseRevoke                      // etcdserverpb.LeaseRevokeRequest
-	KindLeaseRenew                       // etcdserverpb.LeaseKeepAliveRequest
-	KindAutoCompact                      // etcdserverpb.CompactionRequest, from the leader, without a caller
-	KindAuthChange                       // auth.Change
-	KindRaiseVersion                     // the cluster version as a varint, without a caller
-	KindEstimatedWrite                   // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
-	KindRegisterSession                  // wire.Registration; the response is the session's ID as a varint, or 0 at a limit
-	KindRefusal                          // wire.AppendStatus; it makes that error the outcome of a numbered write. Only repeatOutcome uses its caller
-	KindExtendToken                      // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
-	KindConditionalWrite                 // a condition, and the request of its put or delete
-	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind
-	KindSetQuota                         // the limit in bytes (varint), and the prefix
-	KindAcquire                          // coordinationpb.AcquireRequest. From here on, kinds need cluster version 5
-	KindRelease                          // coordinationpb.ReleaseRequest
-	KindProclaim                         // coordinationpb.ProclaimRequest
-	KindTransfer                         // coordinationpb.TransferRequest
-	KindBreak                            // coordinationpb.BreakRequest
-	KindRaiseEpoch                       // coordinationpb.RaiseEpochRequest
-	KindJoinLockCall                     // lockcallpb.JoinRequest
-	KindLeaveLockCalls                   // lockcallpb.LeaveRequest, without a caller
-	KindAcquireAll                       // coordinationpb.AcquireAllRequest
-	KindAcquireAny                       // coordinationpb.AcquireAnyRequest
-	KindSubmit                           // coordinationpb.SubmitRequest
-	KindClaim                            // coordinationpb.ClaimRequest
-	KindComplete                         // coordinationpb.CompleteRequest
-	KindArrive                           // coordinationpb.ArriveRequest
-	KindAdd                              // coordinationpb.AddRequest
-	KindUpdateBinding                    // bindingpb.UpdateBindingRequest
+	KindPut               Kind = iota + 1 // etcdserverpb.PutRequest
+	KindDelete                            // etcdserverpb.DeleteRangeRequest
+	KindTxn                               // etcdserverpb.TxnRequest
+	KindCompact                           // etcdserverpb.CompactionRequest
+	KindLeaseGrant                        // etcdserverpb.LeaseGrantRequest, with a nonzero ID
+	KindLeaseRevoke                       // etcdserverpb.LeaseRevokeRequest
+	KindLeaseRenew                        // etcdserverpb.LeaseKeepAliveRequest
+	KindAutoCompact                       // etcdserverpb.CompactionRequest, from the leader, without a caller
+	KindAuthChange                        // auth.Change
+	KindRaiseVersion                      // the cluster version as a varint, without a caller
+	KindEstimatedWrite                    // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
+	KindRegisterSession                   // wire.Registration; the response is the session's ID as a varint, or 0 at a limit
+	KindRefusal                           // wire.AppendStatus; it makes that error the outcome of a numbered write. Only repeatOutcome uses its caller
+	KindExtendToken                       // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
+	KindConditionalWrite                  // a condition, and the request of its put or delete
+	KindNumberedWrite                     // instead of the caller and the request: a wire.WriteNumber and a command of another kind
+	KindSetQuota                          // the limit in bytes (varint), and the prefix
+	KindAcquire                           // coordinationpb.AcquireRequest. From here on, kinds need cluster version 5
+	KindRelease                           // coordinationpb.ReleaseRequest
+	KindProclaim                          // coordinationpb.ProclaimRequest
+	KindTransfer                          // coordinationpb.TransferRequest
+	KindBreak                             // coordinationpb.BreakRequest
+	KindRaiseEpoch                        // coordinationpb.RaiseEpochRequest
+	KindJoinLockCall                      // lockcallpb.JoinRequest
+	KindLeaveLockCalls                    // lockcallpb.LeaveRequest, without a caller
+	KindAcquireAll                        // coordinationpb.AcquireAllRequest
+	KindAcquireAny                        // coordinationpb.AcquireAnyRequest
+	KindSubmit                            // coordinationpb.SubmitRequest
+	KindClaim                             // coordinationpb.ClaimRequest
+	KindComplete                          // coordinationpb.CompleteRequest
+	KindArrive                            // coordinationpb.ArriveRequest
+	KindAdd                               // coordinationpb.AddRequest
+	KindUpdateBinding                     // bindingpb.UpdateBindingRequest
+	KindOpenClientSession                 // the hashed secret (8 bytes); the response is a writesessionpb.OpenWriteSessionResponse
 	kindEnd
 )
 

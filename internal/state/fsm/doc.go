@@ -16,7 +16,7 @@
 //   - 4. Release: 0.4. Adds: A key's creation decides whether it is a lock's contender. Limits apply to the sum of a
 //     transaction's puts. The hash covers every change.
 //   - 5. Release: 0.5. Adds: Apply grants locks and records the calls of etcd's Lock service. Lease epochs, unrenewable
-//     leases and the rules of a restore.
+//     leases, write sessions of clients and the rules of a restore.
 //
 // Only versions 4 and 5 are served, so only `state` and the decoders in `wire` know the earlier ones. Code that only
 // they need is in files named for their version.

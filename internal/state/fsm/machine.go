@@ -331,6 +331,8 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 		return m.applyLeaseRevoke(c)
 	case command.KindExtendToken:
 		return m.applyTokenExtension(c.GetIdentity(), c.Request)
+	case command.KindOpenClientSession:
+		return m.applyOpenClientSession(c.Request)
 	case command.KindRegisterSession:
 		return m.applyRegistration(string(c.Name), c.Request)
 	}

@@ -14,7 +14,7 @@ import (
 
 // These errors describe one copy of a numbered write. Another copy may have been executed.
 var (
-	ErrUnknownSession = status.Error(codes.Unavailable, "quorate: the write's session has ended")
+	ErrUnknownSession = outcome.ErrSessionEnded
 	ErrSequenceGap    = status.Error(codes.Unavailable, "quorate: an earlier write of the session is missing")
 )
 
@@ -41,11 +41,15 @@ func (m *Machine) VerifySessionSecret(number wire.WriteNumber) (storedSecret uin
 }
 
 // applyNumberedWrite executes c if its number is its session's next one. Every replica builds the
-// response, because the proxy may request it from any of them. The response has no header.
+// response, because the proxy may request it from any of them. A proxy's response has no header.
 func (m *Machine) applyNumberedWrite(c *command.Decoded, result *Result) {
 	number := c.Number
 	var outcome Result
-	switch owner := m.sessions.FindSession(number); {
+	owner := m.sessions.FindSession(number)
+	if owner != nil {
+		m.sessions.SkipToSequence(owner, number.Sequence)
+	}
+	switch {
 	case owner == nil || number.FirstUnanswered > owner.GetNextSequence():
 		// In the second case the proxy has an outcome that this log lacks, as after trust-disk, so no copy will ever fill the gap.
 		outcome.Err = ErrUnknownSession
@@ -65,8 +69,11 @@ func (m *Machine) applyNumberedWrite(c *command.Decoded, result *Result) {
 	}
 	if result == nil {
 		outcome.Deferred.Close()
-	} else {
-		*result = outcome
+		return
+	}
+	*result = outcome
+	if session.IsClientID(number.SessionID) {
+		m.completeClientResult(result)
 	}
 }
 

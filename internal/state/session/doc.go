@@ -27,4 +27,9 @@
 // Each write has its session's secret. An archive copies the log and the table, so from cluster version 5 both hold
 // only the result of HashSecret: the replica that proposes a write verifies the secret and replaces it. The entry that
 // raises the version ends all earlier sessions.
+//
+// # Sessions of clients
+//
+// A client package that is connected to a replica opens one session for each concurrent write, as package
+// writesessionpb describes. These sessions have their own limits, no name and no order among each other.
 package session

@@ -102,7 +102,9 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 
 func (t *Table) chargeOutcomes(s *Session, byteCount int) {
 	s.account.outcomeBytes += byteCount
-	t.outcomeBytes += byteCount
+	if !IsClientID(s.id) {
+		t.outcomeBytes += byteCount
+	}
 }
 
 // FindOutcome returns the outcome of an executed sequence, or nil if it was dropped. It is valid until RecordOutcome.

@@ -35,7 +35,7 @@ type account struct {
 	sessionCount, outcomeBytes int
 }
 
-// Session is the state of one proxy's writes.
+// Session is the state of one proxy's writes, or of one writer of a client.
 type Session struct {
 	id, secret uint64
 	// nextSequence is atomic for HasApplied.
@@ -62,17 +62,22 @@ type Table struct {
 	accounts     map[string]*account
 	lastID       uint64
 	outcomeBytes int
+	// clientSessions holds the sessions of clients, by getClientIndex. They share clientAccount, belong to no group,
+	// and do not count in outcomeBytes.
+	clientSessions map[uint64]*Session
+	clientAccount  account
 	// hash is the sum of secret × (nextSequence + 1) + id over the sessions, and of all fences.
 	hash uint64
 }
 
 // NewTable returns a Table without sessions.
 func NewTable() *Table {
-	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, accounts: map[string]*account{}}
+	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, accounts: map[string]*account{},
+		clientSessions: map[uint64]*Session{}}
 }
 
 func (t *Table) createSession(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
-	if owner := t.accounts[userName]; len(t.sessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
+	if owner := t.accounts[userName]; len(t.sessions)-len(t.clientSessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
 		return 0
 	}
 	t.lastID++
@@ -81,31 +86,38 @@ func (t *Table) createSession(name Name, secret uint64, userName string, logTime
 }
 
 func (t *Table) addSession(s *Session, userName string) {
-	if s.account = t.accounts[userName]; s.account == nil {
-		s.account = &account{userName: userName}
-		t.accounts[userName] = s.account
+	if IsClientID(s.id) {
+		s.account = &t.clientAccount
+		t.clientSessions[getClientIndex(s.id)] = s
+	} else {
+		t.addToAccountAndGroup(s, userName)
 	}
-	s.account.sessionCount++
 	t.chargeOutcomes(s, cap(s.outcomes.data))
 	t.hash += s.secret*(s.nextSequence.Load()+1) + s.id
-	g := t.groups[s.name]
-	if g == nil {
-		g = &group{sessions: map[registration]*Session{}}
-		t.groups[s.name] = g
-	}
-	g.sessions[s.getRegistration()], s.hasFences = s, g.fences != nil
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.indexesByID.Insert(s.id, uint32(len(t.sessions)))
 	t.sessions = append(t.sessions, s)
 }
 
-func (t *Table) removeSession(s *Session) {
+func (t *Table) addToAccountAndGroup(s *Session, userName string) {
+	if s.account = t.accounts[userName]; s.account == nil {
+		s.account = &account{userName: userName}
+		t.accounts[userName] = s.account
+	}
+	s.account.sessionCount++
+	g := t.groups[s.name]
+	if g == nil {
+		g = &group{sessions: map[registration]*Session{}}
+		t.groups[s.name] = g
+	}
+	g.sessions[s.getRegistration()], s.hasFences = s, g.fences != nil
+}
+
+func (t *Table) removeFromAccountAndGroup(s *Session) {
 	if s.account.sessionCount--; s.account.sessionCount == 0 {
 		delete(t.accounts, s.account.userName)
 	}
-	t.chargeOutcomes(s, -cap(s.outcomes.data))
-	t.hash -= s.secret*(s.nextSequence.Load()+1) + s.id
 	siblings := t.groups[s.name].sessions
 	if delete(siblings, s.getRegistration()); len(siblings) == 0 {
 		for _, fence := range t.groups[s.name].fences {
@@ -113,6 +125,16 @@ func (t *Table) removeSession(s *Session) {
 		}
 		delete(t.groups, s.name)
 	}
+}
+
+func (t *Table) removeSession(s *Session) {
+	if IsClientID(s.id) {
+		delete(t.clientSessions, getClientIndex(s.id))
+	} else {
+		t.removeFromAccountAndGroup(s)
+	}
+	t.chargeOutcomes(s, -cap(s.outcomes.data))
+	t.hash -= s.secret*(s.nextSequence.Load()+1) + s.id
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index, _ := t.indexesByID.Find(s.id)
@@ -232,7 +254,11 @@ func (t *Table) Restore(data []byte) error {
 		userName := string(scanner.ReadBytes())
 		var isValid bool
 		s.outcomes, isValid = decodeOutcomeLog(scanner.ReadBytes())
-		if scanner.IsMalformed || !isValid || s.id == 0 || t.findByID(s.id) != nil || t.findRegistration(s.name, registration{s.secret, userName}) != nil {
+		isDuplicate := t.findByID(s.id) != nil || t.findRegistration(s.name, registration{s.secret, userName}) != nil
+		if IsClientID(s.id) {
+			isDuplicate = t.clientSessions[getClientIndex(s.id)] != nil
+		}
+		if scanner.IsMalformed || !isValid || s.id == 0 || isDuplicate {
 			return errors.New("session table is malformed")
 		}
 		t.addSession(s, userName)

@@ -65,6 +65,7 @@ const (
 	_ // wire.ProbeAncestorField
 	// statusSpeculationField is a message, because package wire writes no field number above 15.
 	statusSpeculationField
+	_ // wire.Lineage.AcceptsWriteNumbers
 )
 
 const (

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from . import _etcd_pb2 as pb
 from ._context import Context
+from ._write_session import WriteSessionPool
 
 
 class Cluster:
@@ -18,6 +19,7 @@ class Cluster:
         self.highest_revision = 1
         #: It is None before a login, and empty while auth is disabled.
         self.token: str | None = None
+        self.write_sessions = WriteSessionPool()
 
     def accept_id(self, cluster_id: int) -> bool:
         self.id = self.id or cluster_id

@@ -12,8 +12,9 @@ from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._cluster import Cluster
 from ._context import Context, jitter
-from ._failover import Selector
+from ._failover import RestartableCall, Selector
 from ._link import COORDINATION_SERVICE, RANGE_METHOD, Link, Metadata, Response
+from ._numbered_write import NumberedWrite
 from ._outcome import (
     PERMISSION_DENIED_MESSAGE,
     TOKEN_MESSAGES,
@@ -101,30 +102,32 @@ class Connection:
     async def send_transaction(
         self, context: Context, conditions: Sequence[pb.Compare], operations: Sequence[pb.Operation]
     ) -> pb.TxnResponse:
-        is_repeatable = all(operation.HasField("range") for operation in operations)
+        is_read = all(operation.HasField("range") for operation in operations)
+        send = self.send_request if is_read else self.send_numbered_write
         request = pb.TxnRequest(conditions=conditions, operations=operations)
-        return await self.send_request(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse, is_repeatable)
+        return await send(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse)
 
     async def send_request(
         self, context: Context, method: str, request: Message, response_type: type[Response], is_repeatable: bool = True
     ) -> Response:
-        is_restarted = False
-        marker = object()
+        call = RestartableCall(self.selector, context, method, request, response_type)
+        return await self.retry_attempts(
+            context, lambda link, metadata: call.send_attempt(link, metadata, lambda _: is_repeatable), is_repeatable
+        )
 
-        async def send_attempt(link: Link, metadata: Metadata) -> Response:
-            nonlocal is_restarted
-            if is_restarted:
-                link.restarted_calls.add(marker)
-            try:
-                with self.selector.search_while_late():
-                    return await link.call_method(context, method, request, response_type, metadata)
-            except RequestError as error:
-                is_restarted = error.code == "CANCELLED"
-                raise
-            finally:
-                link.restarted_calls.discard(marker)
-
-        return await self.retry_attempts(context, send_attempt, is_repeatable)
+    async def send_numbered_write(
+        self, context: Context, method: str, request: Message, response_type: type[Response]
+    ) -> Response:
+        """Send copies of a write until one has the outcome of all. A proxy gets only one, and numbers it itself."""
+        write = NumberedWrite(self.selector, context, method, request, response_type)
+        try:
+            return await self.retry_attempts(context, write.send_attempt, is_repeatable=False)
+        except QuorateError as error:
+            if write.doubt and not isinstance(error, OutcomeUnknownError):
+                raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
+            raise
+        finally:
+            write.return_session()
 
     async def send_idempotent_write(
         self, context: Context, method: str, request: Message, response_type: type[Response]

@@ -121,6 +121,20 @@ class LoginResponse(_message.Message):
     token: str
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., token: _Optional[str] = ...) -> None: ...
 
+class OpenWriteSessionRequest(_message.Message):
+    __slots__ = ["secret"]
+    SECRET_FIELD_NUMBER: _ClassVar[int]
+    secret: int
+    def __init__(self, secret: _Optional[int] = ...) -> None: ...
+
+class OpenWriteSessionResponse(_message.Message):
+    __slots__ = ["header", "session_id"]
+    HEADER_FIELD_NUMBER: _ClassVar[int]
+    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    header: Header
+    session_id: int
+    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., session_id: _Optional[int] = ...) -> None: ...
+
 class Operation(_message.Message):
     __slots__ = ["delete", "put", "range"]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -146,12 +160,14 @@ class ProbeRequest(_message.Message):
     def __init__(self, cluster_id: _Optional[int] = ..., revision: _Optional[int] = ...) -> None: ...
 
 class ProbeResponse(_message.Message):
-    __slots__ = ["ancestor_cluster_ids", "header"]
+    __slots__ = ["accepts_write_numbers", "ancestor_cluster_ids", "header"]
+    ACCEPTS_WRITE_NUMBERS_FIELD_NUMBER: _ClassVar[int]
     ANCESTOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
     HEADER_FIELD_NUMBER: _ClassVar[int]
+    accepts_write_numbers: bool
     ancestor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
     header: Header
-    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., ancestor_cluster_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., ancestor_cluster_ids: _Optional[_Iterable[int]] = ..., accepts_write_numbers: bool = ...) -> None: ...
 
 class PutRequest(_message.Message):
     __slots__ = ["key", "lease_id", "value"]

@@ -7,12 +7,15 @@ import collections
 import contextlib
 import math
 from collections.abc import Callable, Iterable, Iterator
+from typing import Generic
+
+from google.protobuf.message import Message
 
 from ._cluster import Cluster
 from ._context import Context, Flag, jitter, read_clock
-from ._link import Link
+from ._link import Link, Metadata, Response
 from ._outcome import is_overload, may_be_executed
-from .errors import ClusterChangedError, RequestError, UnsupportedServerError
+from .errors import ClusterChangedError, QuorateError, RequestError, UnsupportedServerError
 
 _MIN_SEARCH_DELAY = 0.03
 _SPARE_INTERVAL = 0.5
@@ -241,3 +244,36 @@ class Selector:
             if is_silent or not await self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
                 break
         link.close()
+
+
+class RestartableCall(Generic[Response]):
+    """The attempts of one call. The first is canceled when the client leaves its link, if it can be repeated."""
+
+    def __init__(
+        self, selector: Selector, context: Context, method: str, request: Message, response_type: type[Response]
+    ) -> None:
+        self._selector = selector
+        self._context = context
+        self._method = method
+        self._request = request
+        self._response_type = response_type
+        self._is_restarted = False
+
+    async def send_attempt(self, link: Link, metadata: Metadata, can_repeat_on: Callable[[Link], bool]) -> Response:
+        with Context(self._context) as context, self._selector.search_while_late():
+
+            def cancel_if_repeatable(cause: QuorateError) -> None:
+                if not self._is_restarted and can_repeat_on(self._selector.current):
+                    context.cancel(cause)
+
+            link.use_context.add_callback(cancel_if_repeatable)
+            if self._is_restarted:
+                link.restarted_calls.add(self)
+            try:
+                return await link.call_method(context, self._method, self._request, self._response_type, metadata)
+            except RequestError as error:
+                self._is_restarted = error.code == "CANCELLED"
+                raise
+            finally:
+                link.use_context.remove_callback(cancel_if_repeatable)
+                link.restarted_calls.discard(self)

@@ -17,6 +17,7 @@ from ._cluster import Cluster
 from ._context import Context, Flag
 from ._outcome import build_refusal, decode_error, get_failure, is_definite, is_other_cluster
 from ._resolver import Resolver
+from ._write_session import WRITE_NUMBER_METADATA_KEY
 from .errors import HistoryRolledBackError, QuorateError, RequestError
 
 COORDINATION_SERVICE = "/quorate.v1.Coordination/"
@@ -102,8 +103,10 @@ class Link:
     async def verify_server(self, context: Context) -> pb.ProbeResponse:
         """Present the cluster's highest revision, and return the server's identity."""
         cluster = self.cluster
+        request = cluster.build_probe()
+        metadata = [(WRITE_NUMBER_METADATA_KEY, "probe")]
         try:
-            identity = await self._call_unchecked(context, _PROBE_METHOD, cluster.build_probe(), pb.ProbeResponse, ())
+            identity = await self._call_unchecked(context, _PROBE_METHOD, request, pb.ProbeResponse, metadata)
         except RequestError as error:
             if get_failure(error).reason == coordination.Failure.REASON_HISTORY_ROLLED_BACK:
                 cluster.context.cancel(HistoryRolledBackError(error.message))

@@ -6,9 +6,10 @@ from .errors import RequestError
 
 _NOT_PROPOSED_TEXT = "there is no connection available"
 _UNKNOWN_CODES = {"UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "DATA_LOSS"}
+APPLIED_PREFIX = "quorate: the request was applied"
 # These errors of an executed request have other codes.
 _UNKNOWN_PREFIXES = (
-    "quorate: the request was applied",
+    APPLIED_PREFIX,
     "quorate: the request was executed",
     "rpc: call was executed",
     "quorate: the revision of the response was compacted",
@@ -24,21 +25,33 @@ TOKEN_MESSAGES = {
 }
 
 
-class FailureError(RequestError):
+class StatusError(RequestError):
+    """A status with details."""
+
+    #: It is set for the error of a numbered write that is the outcome of all its copies.
+    is_final = False
+
+
+class FailureError(StatusError):
     """A status with a Failure in its details. Its call has changed nothing."""
 
     failure: coordination.Failure
 
 
 def decode_error(code: str, message: str, encoded_status: bytes) -> RequestError:
-    for detail in pb.Status.FromString(encoded_status).details:
-        if detail.type_url.endswith("/" + coordination.Failure.DESCRIPTOR.full_name):
-            failure = coordination.Failure.FromString(detail.value)
-            is_known = failure.reason in coordination.Failure.Reason.values()
-            error = FailureError(code, message, coordination.Failure.Reason.Name(failure.reason) if is_known else "")
-            error.failure = failure
-            return error
-    return RequestError(code, message)
+    details = {
+        detail.type_url.rpartition("/")[2]: detail.value for detail in pb.Status.FromString(encoded_status).details
+    }
+    if not details:
+        return RequestError(code, message)
+    error = StatusError(code, message)
+    if (encoded_failure := details.get(coordination.Failure.DESCRIPTOR.full_name)) is not None:
+        failure = coordination.Failure.FromString(encoded_failure)
+        is_known = failure.reason in coordination.Failure.Reason.values()
+        error = FailureError(code, message, coordination.Failure.Reason.Name(failure.reason) if is_known else "")
+        error.failure = failure
+    error.is_final = "quorate.v1.FinalOutcome" in details
+    return error
 
 
 def get_failure(error: BaseException) -> coordination.Failure:

@@ -355,9 +355,7 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
 
         async def send_addition(context: Context) -> int:
             method = COORDINATION_SERVICE + "Add"
-            response = await self._connection.send_request(
-                context, method, request, coordination.AddResponse, is_repeatable=False
-            )
+            response = await self._connection.send_numbered_write(context, method, request, coordination.AddResponse)
             return response.value
 
         return self._prepare_request(send_addition)
