@@ -16,7 +16,8 @@ def test_lost_write_is_executed_once(deployment: Deployment, interceptors: Inter
     lose_next_call(interceptors, "Txn", is_executed)
     revision = client.put_key("key", "value")
     stored = client.get_key("key")
-    assert stored and (stored.version, stored.mod_revision) == (1, revision)
+    assert stored
+    assert (stored.version, stored.mod_revision) == (1, revision)
     lose_next_call(interceptors, "Add", is_executed)
     with pytest.raises(quorate.RequestError):
         client.add_to_counter("key")
