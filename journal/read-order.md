@@ -70,6 +70,7 @@ They are in `TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`. Its forme
 
 Seed 1723 fails for another reason (`TestKnownIssueSaturatedRackProxiesLoseLargeWriteResponse`). The fetch of a put's response failed with a saturated rack proxy, and by then later outcomes had displaced that of the put.
 The error says that the put was applied. The limit is documented, but the checker [no longer allows for it](proxy-simulation.md#the-remaining-late-calls). No seed of 0.4's 3,000 shows it.
+Seed 1723 later passed without a fix. The test is now a scenario: one of two rack proxies is saturated while a host sends 2,000 puts a second, most with large values. Seeds 2 and 15 of 16 show it.
 
 ### Which limit makes them late
 

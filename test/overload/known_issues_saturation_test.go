@@ -1,0 +1,96 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// These tests replace a large fleet by a small one, and its saturated machines by CPU quotas.
+
+// The replicas have the CPU time for the renewals, but not for all handshakes within a TTL.
+// See journal/reconnect-storms.md.
+func TestKnownIssueRestartOfSaturatedReplicasEndsDirectSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
+	skipWithoutRoot(t)
+	const clientCount, ttlSeconds, quotaCores = 600, 10, 0.03
+	quotaScale := measureQuotaScale(t, 1)
+	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
+	clients := startDirectClients(t, c, clientCount, ttlSeconds, c.GetEndpoints()...)
+	for _, replica := range c.Replicas {
+		replica.LimitCPU(quotaCores * quotaScale)
+	}
+	time.Sleep(2 * ttlSeconds * time.Second)
+	clients.requireLiveSessions(t)
+	if t.Failed() {
+		t.Fatal("the replicas did not serve the load before their restart")
+	}
+	for _, replica := range c.Replicas {
+		replica.Kill()
+	}
+	for _, replica := range c.Replicas {
+		replica.Start()
+		replica.LimitCPU(quotaCores * quotaScale)
+	}
+	time.Sleep(2 * ttlSeconds * time.Second)
+	clients.requireLiveSessions(t)
+}
+
+// The host proxy can send all lists in about 20 s, but those that it sends at once exceed callTimeout together.
+// See journal/herds.md.
+func TestKnownIssueHerdOnSaturatedHostLeavesListsUnfinished(t *testing.T) {
+	testutil.ExpectFailure(t)
+	skipWithoutRoot(t)
+	const clientCount, keyCount, valueBytes, quotaCores = 200, 100, 14_000, 0.02
+	const callTimeout, duration = time.Second, 60 * time.Second
+	c := cluster.Start(t, cluster.Options{UseTLS: true, ReplicaCount: 1, Environment: []string{"GOMAXPROCS=2"}})
+	writer, hostProxy := c.NewClient(), c.StartProxyTo([]string{c.StartProxy().ClientAddress})
+	for index := range keyCount {
+		testutil.RequireResult(writer.Put(t.Context(), fmt.Sprint("list/", index), strings.Repeat("v", valueBytes)))(t)
+	}
+	clients := startDirectClients(t, c, clientCount, 600, hostProxy.ClientAddress)
+	hostProxy.LimitCPU(quotaCores)
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	var callers sync.WaitGroup
+	var finishedCount atomic.Int64
+	for _, session := range clients {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				callCtx, cancelCall := context.WithTimeout(ctx, callTimeout)
+				_, err := session.Client().Get(callCtx, "list/", clientv3.WithPrefix())
+				cancelCall()
+				if err == nil {
+					finishedCount.Add(1)
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if finishedCount.Load() < clientCount {
+		t.Errorf("%d of %d clients have their list after %v, expected all", finishedCount.Load(), clientCount, duration)
+	}
+}
+
+// See journal/where-the-time-goes.md.
+func TestKnownIssueStarvedRackProxyEndsDirectSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
+	skipWithoutRoot(t)
+	const clientCount, ttlSeconds, quotaCores, callRate = 600, 10, 0.02, 1000
+	c := cluster.Start(t, cluster.Options{UseTLS: true, ReplicaCount: 1, Environment: []string{"GOMAXPROCS=2"}})
+	rackProxy := c.StartProxy()
+	clients := startDirectClients(t, c, clientCount, ttlSeconds, rackProxy.ClientAddress)
+	rackProxy.LimitCPU(quotaCores)
+	t.Logf("%.0f of %d calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, clients.sendSmallCall), callRate)
+	clients.requireLiveSessions(t)
+}
