@@ -22,14 +22,18 @@ check: build vet lint lint-python bin/etcd bin/etcdctl bin/etcdutl
 	go test -timeout 4m ./test/sim -seeds 100
 	go test -timeout 4m -parallel $$(($$(nproc) / 4 + 2)) ./test/e2e ./test/differential
 
-# Static binaries with the deployment files, the manual, the examples and the Python package, in dist/.
+# The part of the module that the Go package and the examples import.
+CLIENT_DIRECTORIES = $(patsubst quorate/%,%,$(filter quorate/%,$(shell go list -deps ./client ./examples/...)))
+CLIENT_SOURCES = go.mod go.sum $(filter-out examples/% %_test.go,$(wildcard $(addsuffix /*.go,$(CLIENT_DIRECTORIES))))
+
+# Static binaries with the deployment files, the manual, the examples and both packages, in dist/.
 release:
 	rm -rf dist
 	set -e; for architecture in amd64 arm64; do \
 		name=quorate-$(VERSION)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-s -w -X quorate/internal/platform/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
-		cp -r --parents api/coordinationpb/coordination.proto deploy docs examples README.md CHANGELOG.md python/pyproject.toml $(wildcard python/src/quorate/*.* LICENSE) dist/$$name; \
+		cp -r --parents api/coordinationpb/coordination.proto deploy docs examples README.md CHANGELOG.md python/pyproject.toml $(wildcard python/src/quorate/*.* LICENSE) $(CLIENT_SOURCES) dist/$$name; \
 		tar -C dist --sort=name --owner=0 --group=0 --remove-files -czf dist/$$name.tar.gz $$name; \
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS

@@ -21,6 +21,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 
 The proposer takes a barrier for a session that it does not know, so a write with a wrong secret no longer reaches the log.
 Each stream caches its verified secrets, which keeps the hash and the table's lock off the write path. A read that follows a write costs one hash.
+In a microbenchmark on a shared machine, a hit among 128 sessions took 13 to 14 ns and a hash 100 to 107 ns. The effect on a whole run was not measured.
 `Join` carries the process's secret, as `Leave` does, and the proposer replaces it.
 
 ## What remains

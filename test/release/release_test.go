@@ -62,6 +62,7 @@ func TestBinariesServeOutsideCheckout(t *testing.T) {
 		}
 		checkMainJob(t, binary)
 		checkEarlierData(t, binary)
+		checkSchedulerExample(t, filepath.Dir(binary))
 	})
 }
 
@@ -93,12 +94,57 @@ func checkStaticBinary(t *testing.T, path string, expectedMachine elf.Machine) {
 	}
 }
 
-// checkMainJob starts five replicas, and checks a lock, a fenced write, a read, a watch and an expiry.
-func checkMainJob(t *testing.T, binary string) {
+// startDevCluster starts five replicas.
+func startDevCluster(t *testing.T, directory, binary string) (dev *cluster.Process, basePort int) {
 	// The range lies below the ephemeral ports, and above those of the other tests.
-	directory, basePort := t.TempDir(), 31000+50*rand.IntN(30)
-	dev := cluster.StartProgram(t, "dev", "env", "--chdir", directory, binary, "dev", "--base-port", strconv.Itoa(basePort))
+	basePort = 31000 + 50*rand.IntN(30)
+	dev = cluster.StartProgram(t, "dev", "env", "--chdir", directory, binary, "dev", "--base-port", strconv.Itoa(basePort))
 	dev.WaitForLog("ready: ")
+	return dev, basePort
+}
+
+func stopDevCluster(t *testing.T, dev *cluster.Process) {
+	dev.SendSignal(syscall.SIGINT)
+	if exitCode := dev.WaitForExit(); exitCode != 0 {
+		t.Errorf("exit code of dev is %d, expected 0", exitCode)
+	}
+}
+
+// checkSchedulerExample runs the recipe of docs/recipes.md with only the unpacked archive in releaseDirectory.
+// The Go worker is built in another module, as docs/go.md says.
+func checkSchedulerExample(t *testing.T, releaseDirectory string) {
+	module, binary := t.TempDir(), filepath.Join(releaseDirectory, "quorate")
+	runProgram(t, releaseDirectory, "go", "build", "./...")
+	runProgram(t, module, "cp", filepath.Join(releaseDirectory, "examples/scheduler/main.go"), filepath.Join(releaseDirectory, "go.sum"), ".")
+	runProgram(t, module, "go", "mod", "init", "worker")
+	runProgram(t, module, "go", "mod", "edit", "-require", "quorate@v0.0.0", "-replace", "quorate="+releaseDirectory)
+	// Unlike `go mod tidy`, this downloads no modules for the tests of dependencies.
+	runProgram(t, module, "go", "build", "-mod=mod")
+
+	dev, basePort := startDevCluster(t, module, binary)
+	endpoint := fmt.Sprintf("127.0.0.1:%d", basePort)
+	for frame, worker := range [][]string{
+		{filepath.Join(module, "worker")},
+		{"env", "--chdir", releaseDirectory, "PYTHONPATH=python/src", "/usr/bin/python3", "examples/scheduler/worker.py"},
+	} {
+		runProgram(t, releaseDirectory, "go", "run", "./examples/scheduler", "-frames", strconv.Itoa(frame+1), "-endpoints", endpoint)
+		process := cluster.StartProgram(t, "worker", append(worker, "-endpoints", endpoint)...)
+		process.WaitForLog(fmt.Sprintf("rendered frame %d", frame))
+		process.SendSignal(syscall.SIGINT)
+		process.WaitForExit()
+	}
+	for key, expected := range map[string]string{"film/results/0": "scene 0 by Go", "film/results/1": "scene 0 by Python"} {
+		if value := runProgram(t, module, binary, "get", key, "--endpoints", endpoint); value != expected {
+			t.Errorf("%s is %q, expected %q", key, value, expected)
+		}
+	}
+	stopDevCluster(t, dev)
+}
+
+// checkMainJob checks a lock, a fenced write, a read, a watch and an expiry.
+func checkMainJob(t *testing.T, binary string) {
+	directory := t.TempDir()
+	dev, basePort := startDevCluster(t, directory, binary)
 	for index, step := range []struct {
 		arguments []string
 		expected  string
@@ -113,8 +159,5 @@ func checkMainJob(t *testing.T, binary string) {
 			t.Errorf("output of %q is %q, expected %q", step.arguments, output, step.expected)
 		}
 	}
-	dev.SendSignal(syscall.SIGINT)
-	if exitCode := dev.WaitForExit(); exitCode != 0 {
-		t.Errorf("exit code of dev is %d, expected 0", exitCode)
-	}
+	stopDevCluster(t, dev)
 }
