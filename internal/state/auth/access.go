@@ -101,7 +101,9 @@ func (a Access) containsRange(access authpb.Permission_Type, key, end []byte) bo
 	start, remaining := unsafe.String(unsafe.SliceData(key), len(key)), a.copied
 	for remaining[0] != 0 {
 		prefixEnd, granted := 2+int(remaining[0]), authpb.Permission_Type(remaining[1])
-		if len(end) == 0 && (granted == authpb.Permission_READWRITE || granted == access) && strings.HasPrefix(start, string(remaining[2:prefixEnd])) {
+		prefix := string(remaining[2:prefixEnd])
+		if (granted == authpb.Permission_READWRITE || granted == access) && strings.HasPrefix(start, prefix) &&
+			(len(end) == 0 || !kv.IsUnbounded(end) && bytes.HasPrefix(end, key[:len(prefix)])) {
 			return true
 		}
 		remaining = remaining[prefixEnd:]

@@ -1,6 +1,9 @@
 package coord
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // list holds contenders in the order of their positions. Most are appended, and a search reads only the list's own
 // memory unless tokens are equal. A removal leaves its entry in place until half of all entries are removed.
@@ -24,16 +27,28 @@ func (l *list) findIndex(position Position) (index int, isFound bool) {
 	if l.isEmpty() || l.entries[len(l.entries)-1].token < position.Token {
 		return len(l.entries), false
 	}
-	start := 0
-	end := 1
-	for end < len(l.entries) && l.entries[end-1].token <= position.Token {
-		if l.entries[end-1].token < position.Token {
-			start = end
-		}
-		end *= 2
+	end := 0
+	for l.entries[end].token < position.Token {
+		index = end + 1
+		end = min(2*end+1, len(l.entries)-1)
 	}
-	index, isFound = slices.BinarySearchFunc(l.entries[start:min(end, len(l.entries))], position, listEntry.compareTo)
-	return start + index, isFound
+	// slices.BinarySearchFunc would make a call for each step.
+	for index < end {
+		if middle := (index + end) / 2; l.entries[middle].token < position.Token {
+			index = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	if l.entries[index].token != position.Token {
+		return index, false
+	}
+	if order := bytes.Compare(l.entries[index].contender.Key, position.Key); order >= 0 {
+		return index, order == 0
+	}
+	// One transaction can create many contenders.
+	offset, isFound := slices.BinarySearchFunc(l.entries[index:], position, listEntry.compareTo)
+	return index + offset, isFound
 }
 
 func (e listEntry) compareTo(position Position) int {

@@ -4,7 +4,7 @@ import "quorate/internal/platform/cacheline"
 
 // PrefetchQueue starts to load count consecutive contenders of name, from the one with firstToken on.
 func (t *Table) PrefetchQueue(name []byte, firstToken int64, count int) {
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	if owner == nil {
 		return
 	}

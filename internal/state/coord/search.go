@@ -12,7 +12,7 @@ import (
 func (t *Table) Find(record *kv.KeyValue) *Contender {
 	name := ParseName(record.Key)
 	position := Position{record.CreateRevision, record.Key}
-	if owner := t.queues[string(name)]; owner != nil {
+	if owner := t.findQueue(name); owner != nil {
 		if contender := owner.findContender(position); contender != nil {
 			return contender
 		}
@@ -27,7 +27,7 @@ func (t *Table) Find(record *kv.KeyValue) *Contender {
 
 // FindFirst returns the oldest contender of name, or nil.
 func (t *Table) FindFirst(name []byte) *Contender {
-	if owner := t.queues[string(name)]; owner != nil {
+	if owner := t.findQueue(name); owner != nil {
 		return owner.entries[0].contender
 	}
 	return nil
@@ -35,7 +35,7 @@ func (t *Table) FindFirst(name []byte) *Contender {
 
 // GetQueueLength returns the number of contenders of name.
 func (t *Table) GetQueueLength(name []byte) int {
-	if owner := t.queues[string(name)]; owner != nil {
+	if owner := t.findQueue(name); owner != nil {
 		return len(owner.entries) - owner.removedCount
 	}
 	return 0
@@ -43,7 +43,7 @@ func (t *Table) GetQueueLength(name []byte) int {
 
 // FindAcquired returns any contender of FormCoordination for name, or nil.
 func (t *Table) FindAcquired(name []byte) *Contender {
-	if owner := t.queues[string(name)]; owner != nil {
+	if owner := t.findQueue(name); owner != nil {
 		return cmp.Or(owner.heads[ClassExclusive], owner.heads[ClassShare])
 	}
 	return nil
@@ -51,7 +51,7 @@ func (t *Table) FindAcquired(name []byte) *Contender {
 
 // FindInClass returns any contender of class for name, or nil.
 func (t *Table) FindInClass(name []byte, class Class) *Contender {
-	if owner := t.queues[string(name)]; owner != nil {
+	if owner := t.findQueue(name); owner != nil {
 		return owner.heads[class]
 	}
 	return nil
@@ -80,7 +80,7 @@ func scanFrom(after Position, findNext func(Position) *Contender) iter.Seq[*Cont
 // ScanQueue yields the contenders of name that follow after, in the order of their grants.
 func (t *Table) ScanQueue(name []byte, after Position) iter.Seq[*Contender] {
 	return scanFrom(after, func(previous Position) *Contender {
-		if owner := t.queues[string(name)]; owner != nil {
+		if owner := t.findQueue(name); owner != nil {
 			return owner.findNext(previous)
 		}
 		return nil

@@ -19,6 +19,8 @@ const treeDegree = 16
 // their keys. Those differ between replicas, so its user must check each result against the store.
 type Table struct {
 	queues map[string]*queue
+	// lastQueue is nil, or the element of queues that was changed last. One command searches for it many times.
+	lastQueue *queue
 	// retired holds the queues of RetireQueue.
 	retired map[string][]*queue
 	// names holds the keys of queues, for ranges.
@@ -78,6 +80,7 @@ func NewTable() *Table {
 
 func (t *Table) clearState() {
 	t.queues = map[string]*queue{}
+	t.lastQueue = nil
 	t.names = btree.NewOrderedG[string](treeDegree)
 	t.recreatedNames = btree.NewG(treeDegree, isBeforeByDeletion)
 	t.byLease = map[int64]*list{}
@@ -154,14 +157,23 @@ func (t *Table) unindexOrigin(contender *Contender) {
 	}
 }
 
+// findQueue returns the element of queues for name, or nil.
+func (t *Table) findQueue(name []byte) *queue {
+	if last := t.lastQueue; last != nil && last.name == string(name) {
+		return last
+	}
+	return t.queues[string(name)]
+}
+
 func (t *Table) insertByName(contender *Contender) {
-	owner := t.queues[string(contender.GetName())]
+	owner := t.findQueue(contender.GetName())
 	if owner == nil {
 		// The key is immutable.
 		owner = &queue{name: unsafe.String(unsafe.SliceData(contender.Key), contender.nameLength)}
 		t.queues[owner.name] = owner
 		t.names.ReplaceOrInsert(owner.name)
 	}
+	t.lastQueue = owner
 	owner.insertContender(contender)
 	owner.linkContender(contender)
 }
@@ -170,6 +182,9 @@ func (t *Table) removeByName(contender *Contender) {
 	owner := contender.queue
 	owner.unlinkContender(contender)
 	owner.removeContender(contender)
+	if !owner.isRetired {
+		t.lastQueue = owner
+	}
 	switch {
 	case !owner.isEmpty():
 	case !owner.isRetired:
@@ -183,6 +198,7 @@ func (t *Table) removeByName(contender *Contender) {
 
 func (t *Table) unlistQueue(owner *queue) {
 	delete(t.queues, owner.name)
+	t.lastQueue = nil
 	t.names.Delete(owner.name)
 	t.forgetRecreation(owner)
 }

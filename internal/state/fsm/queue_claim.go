@@ -217,17 +217,17 @@ func (m *Machine) applyComplete(c *command.Decoded) error {
 	if err != nil {
 		return err
 	}
-	claim, err := m.findIntactClaim(worker, request)
+	// The store's memory of the job stays valid after its deletion.
+	job, _ := wire.DecodeJob(m.store.GetUncommitted(worker.Key).Value)
+	claim, item, err := m.findIntactClaim(worker, request)
 	if err != nil {
 		return err
 	}
-	// The store's memory of the job stays valid after its deletion.
-	job, _ := wire.DecodeJob(m.store.GetUncommitted(worker.Key).Value)
 	m.executor.transaction = m.store.Begin()
 	if err := m.runCompletionTxn(&request.Txn); err != nil {
 		return err
 	}
-	m.commitCompletion(worker, claim)
+	m.commitCompletion(worker, claim, &item, len(request.Txn.Success) > 0)
 	m.raiseEpoch(target, request.Epoch)
 	if request.ClaimsNext {
 		m.claimNext(c, worker, target, job.Owner)
@@ -236,30 +236,34 @@ func (m *Machine) applyComplete(c *command.Decoded) error {
 	return nil
 }
 
-// findIntactClaim returns the claim of worker, if request may complete it.
-func (m *Machine) findIntactClaim(worker *coord.Contender, request *wire.CompleteRequest) (*workqueue.Entry, error) {
+// findIntactClaim returns the claim of worker and the key of its item, if request may complete it.
+func (m *Machine) findIntactClaim(
+	worker *coord.Contender, request *wire.CompleteRequest,
+) (claim *workqueue.Entry, item kv.KeyValue, err error) {
 	if worker.Form != coord.FormWorker {
-		return nil, newMismatchError("the key %.256q is the contender of a lock, expected a worker", worker.Key)
+		err = newMismatchError("the key %.256q is the contender of a lock, expected a worker", worker.Key)
+		return nil, item, err
 	}
 	if worker.State == kv.ContenderWaiting {
-		return nil, errNotGranted
+		return nil, item, errNotGranted
 	}
-	claim := m.queues.FindWorker(worker.GetName(), workqueue.StateClaimed, worker.Token)
+	claim = m.queues.FindWorker(worker.GetName(), workqueue.StateClaimed, worker.Token)
 	if claim == nil || claim.IsOverwritten {
-		return nil, errItemChanged
+		return nil, item, errItemChanged
 	}
-	if record, isPresent := m.readItem(claim); !isPresent || record.ModRevision != request.ItemRevision {
-		return nil, errItemChanged
+	item, isPresent := m.readItem(claim)
+	if !isPresent || item.ModRevision != request.ItemRevision {
+		return nil, item, errItemChanged
 	}
 	for index := range request.Txn.Success {
 		// A revision has at most one event per key.
 		operation := &request.Txn.Success[index]
 		if operation.Kind == wire.OperationPut &&
 			(bytes.Equal(operation.Put.Key, worker.Key) || string(operation.Put.Key) == claim.ItemKey) {
-			return nil, errPutOfClaim
+			return nil, item, errPutOfClaim
 		}
 	}
-	return claim, nil
+	return claim, item, nil
 }
 
 // runCompletionTxn checks the fences and executes the operations in the executor's transaction, which stays open.
@@ -275,18 +279,25 @@ func (m *Machine) runCompletionTxn(request *wire.TxnRequest) (err error) {
 	return err
 }
 
-// commitCompletion deletes the item of claim and worker, unless an operation has deleted them, and commits.
-func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Entry) {
+// commitCompletion deletes item, the key of claim, and worker, unless an operation has deleted them, and commits.
+func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Entry, item *kv.KeyValue, hasOperations bool) {
 	transaction := m.executor.transaction
-	if name, entry := m.queues.FindItem(claim.GetItemKey()); entry != nil {
-		m.queues.Remove(name, entry)
+	itemKey := claim.GetItemKey()
+	if hasOperations {
+		_, claim = m.queues.FindItem(itemKey)
+		*item, _ = transaction.Get(itemKey)
+	}
+	if claim != nil {
+		m.queues.Remove(worker.GetName(), claim)
 	}
 	// deleteKey would search for the removed entry among all ready items, which is a cache miss in a long queue.
-	record, _ := transaction.Get(claim.GetItemKey())
-	m.recordDeletionInLocks(&record)
-	m.deleteForgottenKey(transaction, claim.GetItemKey())
-	if contender, _ := m.findContender(worker.Key); contender != nil {
-		m.deleteReleased(transaction, contender)
+	m.recordDeletionInLocks(item)
+	m.deleteForgottenKey(transaction, itemKey)
+	if hasOperations {
+		worker, _ = m.findContender(worker.Key)
+	}
+	if worker != nil {
+		m.deleteReleased(transaction, worker)
 	}
 	m.commitWrite(transaction)
 	m.totalCost += operationCost + contenderCost + queueEntryCost

@@ -39,6 +39,8 @@ type queue struct {
 // Table holds all work queues.
 type Table struct {
 	queues map[string]*queue
+	// lastQueue is nil, or the element of queues that was changed last. One command searches for it many times.
+	lastQueue *queue
 	// names holds the keys of queues, for ranges.
 	names     *btree.BTreeG[string]
 	freeNodes *btree.FreeListG[*Entry]
@@ -68,6 +70,7 @@ func NewTable() *Table {
 
 func (t *Table) clearState() {
 	t.queues = map[string]*queue{}
+	t.lastQueue = nil
 	t.names = btree.NewOrderedG[string](treeDegree)
 	t.sweep = sweep{}
 	t.hash = 0
@@ -80,12 +83,20 @@ func (t *Table) clearState() {
 // IsEmpty reports whether the table has no entry.
 func (t *Table) IsEmpty() bool { return len(t.queues) == 0 }
 
+// findQueue returns the element of queues for name, or nil.
+func (t *Table) findQueue(name []byte) *queue {
+	if last := t.lastQueue; last != nil && last.name == string(name) {
+		return last
+	}
+	return t.queues[string(name)]
+}
+
 // HasQueue reports whether name has an entry.
-func (t *Table) HasQueue(name []byte) bool { return t.queues[string(name)] != nil }
+func (t *Table) HasQueue(name []byte) bool { return t.findQueue(name) != nil }
 
 // Insert adds entry, whose item and position must be absent, to the queue name.
 func (t *Table) Insert(name []byte, entry *Entry) {
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	if owner == nil {
 		owner = &queue{name: string(name)}
 		t.queues[owner.name] = owner
@@ -97,19 +108,20 @@ func (t *Table) Insert(name []byte, entry *Entry) {
 
 // Remove deletes entry, which must be present.
 func (t *Table) Remove(name []byte, entry *Entry) {
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	t.removeEntry(owner, entry)
 	t.removeIfEmpty(owner)
 }
 
 // Replace is Remove and Insert.
 func (t *Table) Replace(name []byte, previous, entry *Entry) {
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	t.removeEntry(owner, previous)
 	t.insertEntry(owner, entry)
 }
 
 func (t *Table) insertEntry(owner *queue, entry *Entry) {
+	t.lastQueue = owner
 	set := &owner.sets[entry.State]
 	if set.tree == nil {
 		set.tree = btree.NewWithFreeListG(treeDegree, isBefore, t.freeNodes)
@@ -168,13 +180,14 @@ func (t *Table) removeIfEmpty(owner *queue) {
 		}
 	}
 	delete(t.queues, owner.name)
+	t.lastQueue = nil
 	t.names.Delete(owner.name)
 	t.byteCount.Add(-queueBytes)
 }
 
 // getSet returns nil if name has no entry with state.
 func (t *Table) getSet(name []byte, state State) *entrySet {
-	if owner := t.queues[string(name)]; owner != nil && owner.sets[state].count > 0 {
+	if owner := t.findQueue(name); owner != nil && owner.sets[state].count > 0 {
 		return &owner.sets[state]
 	}
 	return nil
@@ -191,7 +204,7 @@ func (t *Table) FindFirst(name []byte, state State) (first *Entry) {
 // FindDue returns an entry of name for which apply has work: a preempted worker, an exhausted item,
 // or the first waiting worker if an item is ready. Otherwise it returns nil.
 func (t *Table) FindDue(name []byte) *Entry {
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	if owner == nil {
 		return nil
 	}
@@ -216,7 +229,7 @@ func (t *Table) FindWorker(name []byte, state State, token int64) (entry *Entry)
 // FindItem returns the entry of the item with key, or nil, and the name of its queue, which never changes.
 func (t *Table) FindItem(key []byte) (name []byte, entry *Entry) {
 	name, _ = ParseItemKey(key)
-	owner := t.queues[string(name)]
+	owner := t.findQueue(name)
 	if owner == nil {
 		return nil, nil
 	}
