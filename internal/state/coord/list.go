@@ -104,7 +104,7 @@ func (l *list) replaceContender(contender *Contender) {
 // removeContender removes contender, which must be present.
 func (l *list) removeContender(contender *Contender) {
 	if len(l.entries) == 1 {
-		// The array stays, for Table.spareList.
+		// The array stays, for Table.emptyList.
 		l.entries[0] = listEntry{}
 		l.entries = l.entries[:0]
 		return

@@ -28,8 +28,9 @@ type Table struct {
 	// recreatedNames holds those of RecordRecreation.
 	recreatedNames *btree.BTreeG[recreatedName]
 	byLease        map[int64]*list
-	// spareList is nil, or the last list of byLease that became empty. A worker's next claim needs one at once.
-	spareList *list
+	// emptyList is nil, or the only empty list of byLease, that of emptyListLease. A worker's next claim reuses it.
+	emptyList      *list
+	emptyListLease int64
 	// moved holds the contenders that cannot be found from their name and lease by FormatKey.
 	moved *btree.BTreeG[*Contender]
 	// marked holds the contenders that have a BreakDeadline.
@@ -84,6 +85,7 @@ func (t *Table) clearState() {
 	t.names = btree.NewOrderedG[string](treeDegree)
 	t.recreatedNames = btree.NewG(treeDegree, isBeforeByDeletion)
 	t.byLease = map[int64]*list{}
+	t.emptyList = nil
 	t.moved = btree.NewG(treeDegree, isBeforeByLeaseAndName)
 	t.marked = btree.NewG(treeDegree, isBeforeByDeadline)
 	t.retired = map[string][]*queue{}
@@ -221,12 +223,13 @@ func (t *Table) RetireQueue(contender *Contender, revision int64) {
 func (t *Table) insertByLease(contender *Contender) {
 	contenders := t.byLease[contender.Lease]
 	if contenders == nil {
-		contenders = t.spareList
-		t.spareList = nil
+		contenders = t.unlistEmptyList()
 		if contenders == nil {
 			contenders = new(list)
 		}
 		t.byLease[contender.Lease] = contenders
+	} else if contenders == t.emptyList {
+		t.emptyList = nil
 	}
 	contenders.insertContender(contender)
 	if contender.isMoved() {
@@ -238,12 +241,23 @@ func (t *Table) removeByLease(contender *Contender) {
 	contenders := t.byLease[contender.Lease]
 	contenders.removeContender(contender)
 	if contenders.isEmpty() {
-		delete(t.byLease, contender.Lease)
-		t.spareList = contenders
+		t.unlistEmptyList()
+		t.emptyList = contenders
+		t.emptyListLease = contender.Lease
 	}
 	if t.moved.Len() > 0 && contender.isMoved() {
 		t.moved.Delete(contender)
 	}
+}
+
+// unlistEmptyList removes emptyList from byLease, and returns it.
+func (t *Table) unlistEmptyList() *list {
+	removed := t.emptyList
+	if removed != nil {
+		delete(t.byLease, t.emptyListLease)
+		t.emptyList = nil
+	}
+	return removed
 }
 
 // SetLease records that contender was attached to leaseID.

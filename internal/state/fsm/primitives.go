@@ -21,6 +21,9 @@ type primitiveBuffers struct {
 	barrierKeys barrierKeys
 
 	submit wire.SubmitRequest
+	// submittedItem is nil, or a ready item of the first touched name that the table lacks. The grants that follow its
+	// Submit take it, which saves its insertion and removal.
+	submittedItem *workqueue.Entry
 	// itemKeys backs the keys of itemPuts.
 	itemKeys      []byte
 	itemPuts      []wire.PutRequest

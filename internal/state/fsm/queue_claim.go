@@ -197,7 +197,10 @@ func (m *Machine) appendWorker(key []byte) {
 	}
 	record := m.store.GetUncommitted(key)
 	e.response = wire.AppendAcquiredContender(e.response, &record, int64(coord.FormWorker), &wire.AcquireRequest{})
-	if _, isJob := wire.DecodeJob(record.Value); isJob && record.ContenderState != kv.ContenderWaiting {
+	if record.ContenderState == kv.ContenderWaiting {
+		return
+	}
+	if _, isJob := wire.DecodeJob(record.Value); isJob {
 		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, record.Value)
 	}
 }
@@ -280,7 +283,9 @@ func (m *Machine) runCompletionTxn(request *wire.TxnRequest) (err error) {
 }
 
 // commitCompletion deletes item, the key of claim, and worker, unless an operation has deleted them, and commits.
-func (m *Machine) commitCompletion(worker *coord.Contender, claim *workqueue.Entry, item *kv.KeyValue, hasOperations bool) {
+func (m *Machine) commitCompletion(
+	worker *coord.Contender, claim *workqueue.Entry, item *kv.KeyValue, hasOperations bool,
+) {
 	transaction := m.executor.transaction
 	itemKey := claim.GetItemKey()
 	if hasOperations {

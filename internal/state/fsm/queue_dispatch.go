@@ -80,6 +80,9 @@ func (m *Machine) encodeJob(item *workqueue.Entry, record *kv.KeyValue, owner []
 // advanceQueue does the due work of the queue name, each step at a revision of its own, and returns its cost.
 // It adds name to the backlog if that reaches maxCost.
 func (m *Machine) advanceQueue(name []byte, maxCost Cost) (cost Cost) {
+	if m.primitives.submittedItem != nil {
+		cost = m.grantSubmittedItem(name)
+	}
 	for entry := m.queues.FindDue(name); entry != nil; entry = m.queues.FindDue(name) {
 		if cost >= maxCost {
 			m.locks.Backlog.Push(name)
@@ -111,19 +114,45 @@ func (m *Machine) grantItem(name []byte, waiting *workqueue.Entry) Cost {
 		m.queues.Remove(name, waiting)
 		return 0
 	}
-	// Without a lease, nothing would return the item. Among leases that expire together, it would use up its attempts.
-	if target := m.leases.Find(worker.Lease); !isRenewable(target) || target.Deadline <= m.GetLogTime() ||
-		!m.isStillPermitted(worker) {
+	if !m.isEligibleWorker(worker) {
 		return m.deleteContender(worker)
 	}
+	m.queues.Replace(name, item, item.NewClaim(waiting))
+	m.queues.Remove(name, waiting)
+	return m.putJob(worker, m.encodeJob(item, &itemRecord, workerRecord.Value))
+}
+
+// grantSubmittedItem has the result and the cost of an insertion of primitives.submittedItem and of its grant, or only
+// inserts it if the first waiting worker of name is not eligible.
+func (m *Machine) grantSubmittedItem(name []byte) Cost {
+	item := m.primitives.submittedItem
+	m.primitives.submittedItem = nil
+	itemRecord, _ := m.readItem(item)
+	waiting := m.queues.FindFirst(name, workqueue.StateWaiting)
+	worker, workerRecord := m.findWorker(waiting)
+	if worker == nil || !m.isEligibleWorker(worker) {
+		m.queues.Insert(name, item)
+		return 0
+	}
+	job := m.encodeJob(item, &itemRecord, workerRecord.Value)
+	item.SetClaim(waiting)
+	m.queues.Replace(name, waiting, item)
+	return queueEntryCost + m.putJob(worker, job)
+}
+
+func (m *Machine) isEligibleWorker(worker *coord.Contender) bool {
+	// Without a lease, nothing would return the item. Among leases that expire together, it would use up its attempts.
+	target := m.leases.Find(worker.Lease)
+	return isRenewable(target) && target.Deadline > m.GetLogTime() && m.isStillPermitted(worker)
+}
+
+// putJob commits the grant of worker with job as its value, and returns the cost.
+func (m *Machine) putJob(worker *coord.Contender, job []byte) Cost {
 	transaction := m.store.Begin()
-	put := wire.PutRequest{Key: worker.Key, Lease: worker.Lease}
-	put.Value = m.encodeJob(item, &itemRecord, workerRecord.Value)
+	put := wire.PutRequest{Key: worker.Key, Value: job, Lease: worker.Lease}
 	m.putContender(transaction, &put, kv.ContenderGranted)
 	m.locks.SetState(worker, kv.ContenderGranted)
 	transaction.Commit()
-	m.queues.Replace(name, item, item.NewClaim(waiting))
-	m.queues.Remove(name, waiting)
 	return contenderCost + getPutCost(&put)
 }
 

@@ -234,7 +234,12 @@ func (m *Machine) executeSubmission(request *wire.SubmitRequest, policy *workque
 			Revision: revision, Priority: request.Items[index].Priority, Index: uint8(index),
 			State: workqueue.StateReady,
 		}
-		m.queues.Insert(request.Name, &workqueue.Entry{Position: position, ItemKey: string(put.Key), Policy: policy})
+		entry := &workqueue.Entry{Position: position, ItemKey: string(put.Key), Policy: policy}
+		if len(request.Items) == 1 && len(m.touchedNames) == 0 && m.queues.HasIdleWorker(request.Name) {
+			m.primitives.submittedItem = entry
+		} else {
+			m.queues.Insert(request.Name, entry)
+		}
 		m.totalCost += queueEntryCost
 	}
 }

@@ -91,11 +91,16 @@ func NewWorker(state State, key []byte, token int64) *Entry {
 // NewClaim returns the entry of the item of e, claimed by worker.
 func (e *Entry) NewClaim(worker *Entry) *Entry {
 	claim := *e
-	claim.State = StateClaimed
-	claim.WorkerKey = worker.WorkerKey
-	claim.Token = worker.Token
-	claim.AttemptCount++
+	claim.SetClaim(worker)
 	return &claim
+}
+
+// SetClaim turns e, an item that is in no Table, into its claim by worker.
+func (e *Entry) SetClaim(worker *Entry) {
+	e.State = StateClaimed
+	e.WorkerKey = worker.WorkerKey
+	e.Token = worker.Token
+	e.AttemptCount++
 }
 
 // NewReturn returns the entry of the item of e, whose claim has ended without a completion.

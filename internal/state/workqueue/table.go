@@ -217,6 +217,11 @@ func (t *Table) FindDue(name []byte) *Entry {
 	return nil
 }
 
+// HasIdleWorker reports whether name has a waiting worker and no due work, so that a new item would go to that worker.
+func (t *Table) HasIdleWorker(name []byte) bool {
+	return t.getSet(name, StateWaiting) != nil && t.FindDue(name) == nil
+}
+
 // FindWorker returns the entry of name with state and token, or nil.
 func (t *Table) FindWorker(name []byte, state State, token int64) (entry *Entry) {
 	if set := t.getSet(name, state); set != nil {
