@@ -207,6 +207,31 @@ func TestKeyCheckMatchesRangesOfAnyLength(t *testing.T) {
 	}
 }
 
+func TestPrefixesChangeNoResultForRange(t *testing.T) {
+	keys := [][]byte{nil}
+	for index := 0; len(keys[index]) < 3; index++ {
+		for _, last := range []byte{0, 1, 2, 0xff} {
+			keys = append(keys, append(slices.Clone(keys[index]), last))
+		}
+	}
+	for _, prefix := range keys[1:] {
+		permission := Permission{Type: authpb.Permission_READ, Key: prefix, End: slices.Clone(prefix)}
+		permission.End[len(prefix)-1]++
+		permissions := []Permission{permission}
+		withPrefixes := Access{copied: accessSets(encodePrefixes(permissions)) + buildAccessSets(permissions)}
+		withoutPrefixes := Access{copied: accessSets(encodePrefixes(nil)) + buildAccessSets(permissions)}
+		for _, key := range keys[1:] {
+			for _, end := range keys {
+				actual := withPrefixes.CanRead(key, end)
+				if actual != withoutPrefixes.CanRead(key, end) || withPrefixes.CanWrite(key, end) {
+					t.Fatalf("%v for the range from %v to %v: CanRead is %v and CanWrite %v, expected the results of the sets",
+						permission, key, end, actual, withPrefixes.CanWrite(key, end))
+				}
+			}
+		}
+	}
+}
+
 // An import keeps the empty ranges that older versions of etcd accepted.
 func TestEmptyRangeAffectsNoOtherPermission(t *testing.T) {
 	role := &Role{Name: "jobs"}
