@@ -1,18 +1,24 @@
 #!/bin/bash
 # Usage: queued-locks.sh GROUP[,GROUP...] [TOPOLOGY...]
 # Runs groups of journal/lock-benchmark.md with three replicas, a fresh cluster for each line, and prints one line per run.
-# The groups are handover, join, many, leases, semaphore, any, queue, counter, barrier and cost. `primitives` stands for
-# the five after leases. SERVER_CORES (0-11) go to the replicas, and QUORATE (bin/quorate) is the server.
+# The groups with a target are handover, python, join, many, leases, semaphore, any, queue, counter and barrier.
+# `targets` stands for all of them, and `primitives` for the last five. The others are many-clients, light-queue and cost.
+# python runs only directly and without TLS, on the ports from BASE_PORT (2379), and needs `make bin/python`.
+# SERVER_CORES (0-11) go to the replicas, and QUORATE (bin/quorate) is the server.
 # PROXY_FLAGS, such as "--proxies 3 --proxy-cores 12-23 --client-cores 24-31", apply to the topologies with proxies.
 set -u
-groups=${1/primitives/semaphore,any,queue,counter,barrier}
+groups=${1/targets/handover,python,join,many,leases,primitives}
+groups=${groups/primitives/semaphore,any,queue,counter,barrier}
 shift
 topologies=${*:-direct aggregated deployed}
 
 run_workload() {
 	local proxy_flags=${PROXY_FLAGS:-}
 	[ "$topology" = direct ] && proxy_flags=
-	echo -n "$topology $*: "
+	local label="$*"
+	label=${label#queued-locks --lock-client }
+	label=${label% --join-timeout*}
+	echo -n "$topology ${label//--/}: "
 	# shellcheck disable=SC2086
 	bin/quorate-bench run-local -q --system "q=${QUORATE:-bin/quorate}" --replicas 3 \
 		--server-cores "${SERVER_CORES:-0-11}" --topology "$topology" $proxy_flags -- \
@@ -23,6 +29,17 @@ run_workload() {
 
 run_locks() {
 	run_workload queued-locks --lock-client "$@"
+}
+
+run_python() {
+	local port=${BASE_PORT:-2379}
+	taskset -c "${SERVER_CORES:-0-11}" "${QUORATE:-bin/quorate}" dev --replicas 3 --base-port "$port" >/dev/null 2>&1 &
+	local cluster_pid=$!
+	echo -n "direct python waiters 10: "
+	PYTHONPATH=python/src bin/python/bin/python python/benchmarks/lock_handover.py --duration 5 \
+		--endpoints "127.0.0.1:$port,127.0.0.1:$((port + 10)),127.0.0.1:$((port + 20))"
+	kill "$cluster_pid"
+	wait "$cluster_pid"
 }
 
 failures='(refusals|timeouts|dropped|leases_lost) [1-9][0-9]*'
@@ -37,6 +54,11 @@ for topology in $topologies; do
 				run_locks mutex --waiters "$waiter_count" --join-timeout 10m
 			done
 			;;
+		python)
+			if [ "$topology" = direct ]; then
+				run_python
+			fi
+			;;
 		join)
 			figures='grants/s|entries/grant|events/grant|join s|bytes/contender'
 			run_locks package --waiters 30000
@@ -45,7 +67,11 @@ for topology in $topologies; do
 			;;
 		many)
 			figures='grants/s|handover p99 ms|µs/grant'
-			for client in lean package service; do
+			run_locks lean --locks 8000 --waiters 7 --hold 100ms
+			;;
+		many-clients)
+			figures='grants/s|handover p99 ms|µs/grant'
+			for client in package service; do
 				run_locks "$client" --locks 8000 --waiters 7 --hold 100ms
 			done
 			run_locks lean --locks 8000 --waiters 7 --hold 100ms --skew 0.99
@@ -66,12 +92,13 @@ for topology in $topologies; do
 			;;
 		queue)
 			figures='grants/s|claim p(50|99) ms|µs/grant|requests/grant'
-			for rate in 25000 50000; do
-				run_workload work-queue --workers 60000 --jobs-per-second "$rate"
-			done
-			run_workload work-queue --lock-client package --workers 10000 --jobs-per-second 5000
-			figures='grants/s|µs/grant|requests/grant'
+			run_workload work-queue --workers 60000 --jobs-per-second 50000
 			run_workload work-queue --items 1000000
+			;;
+		light-queue)
+			figures='grants/s|claim p(50|99) ms|µs/grant|requests/grant'
+			run_workload work-queue --workers 60000 --jobs-per-second 25000
+			run_workload work-queue --lock-client package --workers 10000 --jobs-per-second 5000
 			;;
 		counter)
 			figures='^$^'
