@@ -222,13 +222,14 @@ func (t *Table) RetireQueue(contender *Contender, revision int64) {
 
 func (t *Table) insertByLease(contender *Contender) {
 	contenders := t.byLease[contender.Lease]
-	if contenders == nil {
+	switch contenders {
+	case nil:
 		contenders = t.unlistEmptyList()
 		if contenders == nil {
 			contenders = new(list)
 		}
 		t.byLease[contender.Lease] = contenders
-	} else if contenders == t.emptyList {
+	case t.emptyList:
 		t.emptyList = nil
 	}
 	contenders.insertContender(contender)
