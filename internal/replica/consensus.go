@@ -95,10 +95,11 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.publishSpeculation()
 	c.publishMembership()
 	c.sendMessages()
-	c.dispatchTasks()
 	c.publishStatus()
 	c.estimatedLogTime.Store(int64(c.node.EstimateLogTime()))
 	c.collectConfirmedReads()
+	// This is last, because the loops that it wakes may preempt this one on their shared core.
+	c.dispatchTasks()
 }
 
 // reportSaved is called by the storage stage. It takes the consensus step itself, which is quicker than waking that loop.
