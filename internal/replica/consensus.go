@@ -40,6 +40,8 @@ type consensusStage struct {
 	longGroups []*ProposalGroup
 	// pinnedIndex is the latest argument of log.SetPinnedIndex.
 	pinnedIndex uint64
+	// writeTime is when the latest write was dispatched.
+	writeTime time.Duration
 
 	status            raft.Status
 	leaderChangeCount uint64
@@ -98,7 +100,8 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.publishStatus()
 	c.estimatedLogTime.Store(int64(c.node.EstimateLogTime()))
 	c.collectConfirmedReads()
-	// This is last, because the loops that it wakes may preempt this one on their shared core.
+	// These are last, because the loops that they wake may preempt this one on their shared core.
+	c.dispatchWrite(now.Boot)
 	c.dispatchTasks()
 }
 
@@ -155,8 +158,13 @@ func (c *consensusStage) sendMessages() {
 	}
 }
 
-func (c *consensusStage) dispatchTasks() {
+// dispatchWrite passes the next write to the storage stage, once writeSpacing has passed.
+func (c *consensusStage) dispatchWrite(now time.Duration) {
+	if now-c.writeTime < time.Duration(c.writeSpacing.Load()) {
+		return
+	}
 	if write, hasWrite := c.node.TakeWrite(c.writeEntries); hasWrite {
+		c.writeTime = now
 		task := storageTask{write: write}
 		if write.Snapshot.Index != 0 {
 			task.snapshot, c.receivedSnapshot = c.receivedSnapshot, nil
@@ -165,6 +173,9 @@ func (c *consensusStage) dispatchTasks() {
 		c.writes.pushTasks(task)
 		c.signalStage(StageStorage)
 	}
+}
+
+func (c *consensusStage) dispatchTasks() {
 	if c.committedEntries = c.node.TakeCommittedEntries(c.committedEntries); len(c.committedEntries) > 0 {
 		c.dispatchOwnGroups(c.committedEntries)
 		c.enqueueApplyTask(applyTask{entries: c.committedEntries})

@@ -22,8 +22,11 @@ type pipeline struct {
 	_        cacheline.Padding
 	signals  [StageCount]eventloop.Signal
 	schedule atomic.Uint32
-	// readSpacing is the argument of setReadSpacing.
+	// readSpacing is the least time between a follower's requests for a read index. A paced leader answers only once
+	// per cycle, and each further request would wake a voter, whose step would start its own next request.
 	readSpacing atomic.Int64
+	// writeSpacing is the least time between the starts of two WAL writes.
+	writeSpacing atomic.Int64
 	// commandCount counts applied commands, from which Run chooses the schedule.
 	commandCount atomic.Int64
 

@@ -30,6 +30,9 @@ const (
 	minPacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
+	// openLoopWriteSpacing lets about two cycles share a WAL sync under such a load, if it is open-loop. Reads wait for
+	// no sync, but for the core that it uses (journal/where-the-time-goes-one-machine.md).
+	openLoopWriteSpacing = time.Millisecond
 )
 
 // minStall exceeds a consensus step with its paced sleep, and a time slice of another thread.
@@ -108,14 +111,18 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 		}
 		r.SetSchedule(schedule)
 		interval := pacer.GetInterval(minPacedInterval)
-		var readSpacing time.Duration
+		var readSpacing, writeSpacing time.Duration
 		if isPaced && pacer.IsOpenLoop() {
 			// A longer cycle costs these clients no throughput (journal/replica-cpu.md).
 			interval = eventloop.MaxOpenLoopInterval
 			// The margin lets each of the leader's messages start a request, although they arrive unevenly.
 			readSpacing = interval * 3 / 4
+			if pacer.GetEventsPerSecond() >= pacedCommandsPerSecond {
+				writeSpacing = openLoopWriteSpacing
+			}
 		}
-		r.setReadSpacing(readSpacing)
+		r.setSpacing(&r.readSpacing, readSpacing)
+		r.setSpacing(&r.writeSpacing, writeSpacing)
 		var timeout time.Duration
 		switch {
 		case isPaced && r.isLeader():

@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Schedule tells the stages how their driver steps StageConsensus. It affects latency and CPU, never results.
 type Schedule uint32
@@ -31,15 +34,14 @@ func (r *Replica) GetConsensusDelay() time.Duration {
 	return time.Duration(r.consensus.flushDelay.Load())
 }
 
-// setReadSpacing makes a follower request at most one read index per spacing. A paced leader answers only once per
-// cycle, and each further request would wake a voter, whose step would start its own next request. The driver must
-// step StageConsensus at short intervals while spacing is not zero.
-func (p *pipeline) setReadSpacing(spacing time.Duration) {
-	if time.Duration(p.readSpacing.Load()) == spacing {
+// setSpacing sets spacing, which is readSpacing or writeSpacing. The driver must step StageConsensus at short
+// intervals while one of them is not zero.
+func (p *pipeline) setSpacing(spacing *atomic.Int64, duration time.Duration) {
+	if time.Duration(spacing.Load()) == duration {
 		return
 	}
-	p.readSpacing.Store(int64(spacing))
-	if spacing == 0 {
+	spacing.Store(int64(duration))
+	if duration == 0 {
 		p.signalStage(StageConsensus)
 	}
 }

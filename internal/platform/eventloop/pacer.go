@@ -74,6 +74,9 @@ func (t *Threads) isLoadOpenLoop(now time.Duration) bool {
 // IsOpenLoop reports whether the clients of the whole process send without waiting for their responses.
 func (p *Pacer) IsOpenLoop() bool { return p.isOpenLoop }
 
+// GetEventsPerSecond returns the rate of the latest complete window.
+func (p *Pacer) GetEventsPerSecond() int { return p.eventsPerSecond }
+
 // GetInterval returns the interval for the current rate, but at least minInterval.
 func (p *Pacer) GetInterval(minInterval time.Duration) time.Duration {
 	limit := maxInterval
