@@ -2,7 +2,7 @@
 
 `quorate-bench run-local --topology direct -- fleet` with 2 GB of records. The machines are virtual, with 32 cores of AMD's family 25:
 five replicas on 15 cores, with TLS and auth and without the privilege to raise a priority, and the generator on 16. Latencies are in ms, as p50 / p99.
-*Steal* is the cores that the hypervisor withheld. **No run at scale 1 had less than 2.1, and every run on 32 cores missed the objective.**
+*Steal* is the cores that the hypervisor withheld. **No run of the first table at scale 1 had less than 2.1, and all missed the objective.** [Quiet hosts](#on-quiet-hosts) followed later.
 
 ## The table
 
@@ -96,3 +96,63 @@ And with one poller and no steal, under 1% of the reads after a global put were 
 
 All missed the objective. On the second machine, in the runs with under a core of steal, the new build served 208,000 and 231,000 puts a second (0.4: 210,000), 901,000 gets,
 446,000 renewals (473,000) and 889,000 small transactions (798,000 and 848,000).
+
+## On quiet hosts
+
+[A patch](experiments/replica-cpu/time-slices.patch) selects a random combination of variants every 120 ms, equally in all processes, and corrects each slice by the mean of its neighbors.
+The runs at rates 3 and 5, and that with 4.9 of steal, had an earlier form with slices of 400 ms. It also times the stages of a read, and sorts the reads above 5 ms by what coincided with them. The objective allows 1% of those.
+
+| Run of 30 to 35 s, with the patch | Steal | Read | Slow reads: collections; the global put; other |
+|---|---|---|---|
+| Scale 1, 40 MB, two runs with variants | 0.2; 0.1 | 2.1 / 5.7; 1.85 / 4.5 | 0.27%, 0.12%, 0.99%; 0.18%, 0.09%, 0.45% |
+| Rate 3, 2 GB | 0.1 | 2.2 / 5.9 | 0.35%, 0.18%, 1.00% |
+| Rate 4, 40 MB, with variants | 0.0 | 2.4 / 5.3 | 0.58%, 0.18%, 0.44% |
+| Scale 1, 2 GB; rate 5, 2 GB | 4.9; 1.2 | 7.7 / 70; 4.4 / 25 | 70% and 40% in all |
+
+At scale 1 a barrier waits 0.36 ms for its request, 0.7 for the confirmation, none for apply and 0.2 for its poller. At rate 4 those are 0.2, 0.57, 0.07 and 0.32.
+The generator's send lag explained under a twentieth of the slow reads in the first three rows.
+
+**The shared core is full.** At rate 5, apply takes 0.39 of it, consensus 0.33 and storage 0.15. A WAL sync is a write and a flush. On these machines each exits to the hypervisor, and its completion
+interrupts whichever loop runs. Rescheduling interrupts, presumably those, were a fifth of apply's time.
+
+### Kept
+
+Means are capped at 8 ms for each read. The share of slow reads varies by about 0.2 points between equal variants, so only the means and the cores are significant.
+
+| Change, alone | Load; steal | Before | After |
+|---|---|---|---|
+| **Under an open-loop load of 20,000 commands a second, WAL writes start 1 ms apart.** Replicas' cores; slow reads; mean | Scale 1; 0.2 | 12.36; 0.55%; 2.18 | 12.03; 0.33%; 2.22 |
+| | Scale 1; 1.3 | 12.67; 8.3%; 3.00 | 12.51; 7.4%; 2.91 |
+| **A consensus step completes its reads before it wakes storage and apply,** which preempted it. Wait for the confirmation; mean | Rate 4; 0.4 | 0.60; 2.87 | 0.54; 2.75 |
+| | Scale 1; 0.2 | 0.73; 2.21 | 0.68; 2.19 |
+
+The first costs a write about 0.6 ms at the median, so lighter loads, which have idle cores, do not use it. Nor do batching clients, which look closed-loop: at rate 4 it saved 0.2 to 0.3 cores and no slow reads.
+
+### Not kept
+
+| Variant | Result |
+|---|---|
+| A cycle of 300 or 400 µs at scale 1, with spaced syncs | Means of 1.72 and 1.82 against 2.10, for 0.9 and 0.6 cores. Slow reads: 0.35% and 0.22% against 0.23% |
+| A cycle of 400 or 600 µs at rate 4 | 0.6 and 1.2 cores less, means of 2.42 and 2.67 against 2.28, and as many slow reads |
+| No term queries, with a cycle of 300 µs | The mean and the cores of queries with 600 µs |
+| A follower forwards proposals only in steps that answer the leader | No change |
+| Time slices of 1 ms for apply, for storage, or for all three loops | No change. The guess that slices of 100 µs caused the interrupts was wrong |
+| All read responses in each iteration, at rate 4 | A mean of 2.41 against 2.47, and as many slow reads |
+| Half the deliveries per quantum, at rate 5 with 1.2 of steal | No faster reads, and 31% of the deliveries above 40 ms against 6% |
+
+So a shorter path moves the mean and not the tail. The reads above 5 ms come from stalls.
+
+**The collector.** One replica with 1.6 GB at rate 4 was made to collect every second. Marking took 22 to 27 ms on four to six threads, which leave the loops a third to a half of their cores.
+A loop waited at most 5 ms for a processor. The table has the time of load whose reads were slow, as the median per cycle.
+
+| | ms |
+|---|---|
+| `GOMAXPROCS` of 5; 7; 9, as built; 14. About six cycles each | 42; 18; 22; 29 |
+| Without and with the privilege to raise the loops' priority, which the systemd unit grants. 20 cycles each | 25; 16 |
+
+Of the 150 bytes that a write allocates, the log has half and the history 30%. Reusing the log's chunks would halve the cycles, and was again left out for [its risk](lock-latency.md#2-the-collector).
+A growth of 900 MiB per cycle would remove a third of them, but leaves 0.1 GiB to the bound on memory.
+
+**Rate 10** was not attempted. At rate 8 the pollers use 8.1 cores: reads 2.7, deliveries 1.6, input 1.4, history scans 1.0 and socket writes 1.0. The generator computes on 13.8, and in a smaller run its costliest function had 6%.
+
+At scale 1, `recvfrom` also sends bare acknowledgments, which take 3.6% of a replica's time. Linux does so after a second small segment, and no socket option against it was found.
