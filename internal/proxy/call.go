@@ -88,12 +88,14 @@ func (p *Proxy) newUnaryHandler(m *method) rpc.UnaryHandler {
 	}
 }
 
-// acceptCall copies request, and returns a call that starts no earlier than the flush of flushQueue.
+// acceptCall copies request, and returns a call that starts once the rest of its socket's input has been parsed.
+// By the flush, a busy TCP client has often sent more, and its write would hold all later calls for a further read
+// (journal/rack-proxy-stages.md).
 func (p *Proxy) acceptCall(flushQueue *rpc.FlushQueue, client callClient, m *method, request []byte) *forwardedCall {
 	c := callPool.Get().(*forwardedCall)
 	c.proxy, c.client, c.method, c.skipsCanceledWrites = p, client, m, m.isIndependent
 	c.request = append(c.request, request...)
-	flushQueue.Defer((*acceptedCall)(c))
+	flushQueue.DeferUntilQuantumEnd((*acceptedCall)(c))
 	return c
 }
 

@@ -48,6 +48,9 @@ type FlushQueue struct {
 	simulation *Simulation
 	// held is set during the input of a socket whose tasks of DeferUntilDrained must wait.
 	held *heldTasks
+	// quantumTasks are those of DeferUntilQuantumEnd, which collects them only while isInQuantum.
+	quantumTasks []Flusher
+	isInQuantum  bool
 }
 
 // NewWaitingQueue returns a queue for a goroutine that waits for one call. Its Executor passes
@@ -142,6 +145,25 @@ func (q *FlushQueue) RecordBulkWrite(byteCount int) {
 // Defer schedules flusher for the next Flush. It does not remove duplicates.
 func (q *FlushQueue) Defer(flusher Flusher) {
 	q.flushers = append(q.flushers, flusher)
+}
+
+// DeferUntilQuantumEnd is Defer, but a task that a socket's input causes runs before the poller reads the next socket.
+// That input is then completely handled, and the socket is probably still drained.
+func (q *FlushQueue) DeferUntilQuantumEnd(task Flusher) {
+	if q.isInQuantum {
+		q.quantumTasks = append(q.quantumTasks, task)
+	} else {
+		q.Defer(task)
+	}
+}
+
+func (q *FlushQueue) endQuantum() {
+	q.isInQuantum = false
+	for _, task := range q.quantumTasks {
+		task.RunFlush(q)
+	}
+	clear(q.quantumTasks)
+	q.quantumTasks = q.quantumTasks[:0]
 }
 
 // Flush runs the deferred work, including work that is deferred meanwhile. It never blocks on a socket.

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -49,4 +50,41 @@ func TestPacedPollerDefersOnlyLowPriorityWrites(t *testing.T) {
 	executor.PostAtLowPriority(newTask("read 3"))
 	poller.Poll(new(FlushQueue), 0)
 	requireCalls("read 3", "send read 2", "send read 3")
+}
+
+// deferringHandler records the order of its input and of the two tasks that each input defers.
+type deferringHandler struct {
+	recordingHandler
+	calls *[]string
+}
+
+func (h *deferringHandler) HandleInput(flushQueue *FlushQueue, _ []byte) ([]byte, error) {
+	flushQueue.Defer(&recordingFlusher{name: "flush", calls: h.calls})
+	flushQueue.DeferUntilQuantumEnd(FlusherFunc(func(flushQueue *FlushQueue) {
+		*h.calls = append(*h.calls, fmt.Sprint("drained ", h.socket.IsDrained(flushQueue)))
+	}))
+	*h.calls = append(*h.calls, "input")
+	return nil, nil
+}
+
+func TestTaskOfQuantumPrecedesNextSocketAndFindsItsOwnDrained(t *testing.T) {
+	poller := newTestPoller(t)
+	var flushQueue FlushQueue
+	var calls []string
+	for range 2 {
+		sockets := testutil.NewSocketPair(t)
+		handler := &deferringHandler{recordingHandler{t: t, remote: sockets[1]}, &calls}
+		testutil.RequireNoError(t, handler.socket.Attach(&Conn{Conn: sockets[0]}, poller, handler))
+		handler.socket.Notify()
+		handler.sendInput(0, 10)
+	}
+	// The first iteration registers the sockets.
+	poller.Poll(&flushQueue, 0)
+	poller.Poll(&flushQueue, 0)
+	flushQueue.DeferUntilQuantumEnd(&recordingFlusher{name: "outside a quantum", calls: &calls})
+	flushQueue.Flush()
+	expected := []string{"input", "drained true", "input", "drained true", "flush", "flush", "outside a quantum"}
+	if !slices.Equal(calls, expected) {
+		t.Errorf("calls are %q, expected %q", calls, expected)
+	}
 }

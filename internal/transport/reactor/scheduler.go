@@ -94,6 +94,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		if elapsed := clock.ReadMonotonic() - startTime; quantumCount > 0 && (elapsed > maxPollDuration || (elapsed > maxBurstPollDuration && p.hasBurst())) {
 			break
 		}
+		flushQueue.isInQuantum = true
 		totalBytes += p.runRenewalQuantum(flushQueue)
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
@@ -126,6 +127,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 				slot.markedBytes, slot.markTime, slot.peakDelay = slot.socket.getUnreadBytes(), p.now, max(slot.peakDelay, p.now-slot.markTime)
 			}
 		}
+		flushQueue.endQuantum()
 	}
 	p.inputDelay, p.allowsOvertaking = 0, p.hasBurst() && p.now-p.slots[p.readySlots[0].value].readyTime < maxOvertakenTime
 }
