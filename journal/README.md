@@ -125,6 +125,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
 | [tcp-confirmation](tcp-confirmation.md) | Why a proxy confirms no write over TCP by PINGs |
 | [proxy-speed](proxy-speed.md) | The speed of both proxy tiers, and the stalls of a one-core rack proxy |
+| [rack-proxy-stages](rack-proxy-stages.md) | Unconfirmed writes held all calls of a busy rack proxy; what bounds its puts |
 | [one-core-rack](one-core-rack.md) | The deployed fleet: the cause of the stalls, and the packets and wake-ups that carried no request |
 
 ### Overload
