@@ -58,6 +58,8 @@ type shard struct {
 	spareInbox []func()
 	// remainingCost is the part of quantumCost that the current kind of work has not used.
 	quantumCost, remainingCost int
+	// queueCost replaces quantumCost for each queue of requests, lagging streams and closed streams.
+	queueCost int
 	// yieldTime is when the previous quantum ended, if it left work. Otherwise it is 0.
 	yieldTime        time.Duration
 	previousWaitCost int
@@ -111,7 +113,7 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.inboxMutex.Unlock()
 
 	s.flushQueue, s.now, s.header = flushQueue, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
-	s.planQuantum()
+	s.planQuantum(flushQueue.HasOverdueInput())
 	s.remainingCost = 1 + s.limits.QuantumCost/taskCostDivisor
 	for _, task := range tasks {
 		if task != nil {
@@ -143,7 +145,9 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 
 // planQuantum lets a shard that is behind work for about as long as the poller's other work takes between its quanta.
 // With a fixed cost, the share of the watches would shrink as the poller's load grows. A single long wait may be a stall.
-func (s *shard) planQuantum() {
+// With hasOverdueInput, only live events get that share: the renewals of clients that have reconnected precede the
+// resumption of their watches.
+func (s *shard) planQuantum(hasOverdueInput bool) {
 	const maxCostFactor = 32
 	var waitCost int
 	if s.yieldTime != 0 {
@@ -151,6 +155,10 @@ func (s *shard) planQuantum() {
 	}
 	s.quantumCost = max(min(waitCost, s.previousWaitCost, maxCostFactor*s.limits.QuantumCost), s.limits.QuantumCost)
 	s.previousWaitCost, s.yieldTime = waitCost, 0
+	s.queueCost = s.quantumCost
+	if hasOverdueInput {
+		s.queueCost = s.limits.QuantumCost
+	}
 }
 
 // getDeliveryCost returns the quantum's budget for live deliveries, and for their socket writes. A send to one of thousands of Watch
@@ -163,15 +171,15 @@ func (s *shard) getDeliveryCost() int {
 	return max(s.quantumCost/streamCostDivisor, 1)
 }
 
-// serveQueue calls serve for the elements of pending, for the quantum's cost or half of its time. The time
+// serveQueue calls serve for the elements of pending, for queueCost or half of its time. The time
 // of requests and pages varies severalfold with cache misses, and the poller's other requests wait meanwhile.
 func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Element)) {
 	if len(*pending) == 0 {
 		return
 	}
 	scheduler := s.hub.options.Scheduler
-	endTime := scheduler.GetTime() + time.Duration(s.quantumCost)*timePerCostUnit/2
-	for s.remainingCost = s.quantumCost; s.remainingCost > 0 && len(*pending) > 0; s.remainingCost-- {
+	endTime := scheduler.GetTime() + time.Duration(s.queueCost)*timePerCostUnit/2
+	for s.remainingCost = s.queueCost; s.remainingCost > 0 && len(*pending) > 0; s.remainingCost-- {
 		if serve(pending.popFront()); scheduler.GetTime() > endTime {
 			return
 		}

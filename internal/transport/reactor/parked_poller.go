@@ -37,6 +37,7 @@ type parkedPoller struct {
 }
 
 func newParkedPoller(poller *Poller, group *Group) *parkedPoller {
+	poller.tracksOverdueInput = true
 	return &parkedPoller{Poller: poller, group: group, pacer: eventloop.Pacer{MinEventsPerSecond: busyEventsPerSecond}}
 }
 

@@ -51,6 +51,11 @@ type scheduler struct {
 	inputDelay       time.Duration
 	renewalScanIndex int
 	openLoopDetector openLoopDetector
+	// tracksOverdueInput is set for a parkedPoller, which a proxy with one core has. On the pollers of saturated
+	// replicas, postponing the watches showed no gain (journal/starved-proxy.md).
+	tracksOverdueInput bool
+	// overdueEndTime is when hasOverdueInput becomes false.
+	overdueEndTime time.Duration
 }
 
 type readyState struct {
@@ -91,7 +96,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 	p.prefetchReadySockets()
 	for quantumCount, totalBytes := 0, 0; len(p.readySlots) > 0 && quantumCount < maxQuantaPerPoll && totalBytes < maxBytesPerPoll; quantumCount++ {
 		p.loop.YieldAfterPause()
-		if elapsed := clock.ReadMonotonic() - startTime; quantumCount > 0 && (elapsed > maxPollDuration || (elapsed > maxBurstPollDuration && p.hasBurst())) {
+		if quantumCount > 0 && clock.ReadMonotonic()-startTime > p.getMaxPollDuration() {
 			break
 		}
 		flushQueue.isInQuantum = true
@@ -102,6 +107,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
+			p.recordWait(slot)
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			if p.eventCount++; !socket.HasReadPriority {
@@ -130,6 +136,15 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		flushQueue.endQuantum()
 	}
 	p.inputDelay, p.allowsOvertaking = 0, p.hasBurst() && p.now-p.slots[p.readySlots[0].value].readyTime < maxOvertakenTime
+}
+
+// getMaxPollDuration is short during a burst, so that small requests overtake it. Each poll also runs
+// the posted tasks, which would then take most of the time from overdue input.
+func (p *Poller) getMaxPollDuration() time.Duration {
+	if p.hasBurst() && !p.hasOverdueInput() {
+		return maxBurstPollDuration
+	}
+	return maxPollDuration
 }
 
 func (s *Socket) getPollCost(byteCount int) int {

@@ -2,6 +2,7 @@
 # Usage: storm.sh QUORATE QUORATE_BENCH OUTPUT_DIRECTORY
 # Runs direct workers of `fleet` with a TTL of 10 s, kills one replica or all of them, and prints the delays.
 # FAULT is "one" or "all". SERVER_CORES and CLIENT_CORES have one core list for each process.
+# With SHARE, all replicas but the last run for only that part of the time after the fault.
 set -u
 program=$1
 generator=$2
@@ -67,6 +68,11 @@ if [[ ${FAULT:-one} == all ]]; then
 else
 	kill -9 "${replica_pids[-1]}"
 	wait "${replica_pids[-1]}" 2>/dev/null
+fi
+if [[ ${SHARE:-} ]]; then
+	for pid in "${replica_pids[@]:0:${#replica_pids[@]}-1}"; do
+		SEED=$pid python3 "$(dirname "$0")/pause.py" "$pid" "$SHARE" 0.015 "${DURATION:-20}" 0 &
+	done
 fi
 if [[ ${PROFILE:-} ]]; then
 	until fetch_page 0 "/debug/pprof/profile?seconds=$PROFILE" >"$output_directory/replica.pprof"; do sleep 0.1; done
