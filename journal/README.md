@@ -345,6 +345,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
+| [starved-proxy](starved-proxy.md) | Hosts that moved to a starved rack proxy, and the generator's part in the loop |
 | [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
 | [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
 | [restart-memory](restart-memory.md) | A start exceeded a memory limit of 128 MiB |

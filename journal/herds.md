@@ -70,6 +70,12 @@ Merging saves the upper tiers' work. It does not help where 75 hosts share three
 The ranges overlap. On seven busy cores with 4,000 workers, that change took the refusals from 578 to none, in one run each.
 An earlier 12 s through proxies had 4 to 10 cores of steal, and the proxies shared the generator's cores. The direct run had failed because one process cannot open 30,000 connections. The generator now says so.
 
+## 60,000 clients on separate machines
+
+[That run](where-the-time-goes.md#other-runs) took 25 s. By the logs of its 30 load machines, 20 were done within 10 s and 27 within 15 s. The others took about 18, 20 and 25 s.
+The replicas used 3.5 of their 40 cores, and the busiest rack proxy 0.17, both as means of 30 s. So the tail is in a few load machines or their links; which of the two was not found, and nothing was changed.
+Each host fetches the list at least twice, because its first call is sent before the others arrive. A rack proxy merges none, since each host is another user.
+
 ## What remains
 
 - The target of 60,000 clients through proxies in 15 s does not fit one machine. etcd's client needs about 9 ms to receive and decode a list, which is 36 cores for 15 s, and 3,000 host proxies take about 40 MiB each.
