@@ -9,7 +9,7 @@ The replica, the generator and each proxy have a core of a busy machine. A proxy
 
 ## The loop
 
-**Starvation alone does not start it.** With 20, 11 and 6% of a core, no host reconnected, and the p99 of renewals was 0.3, 1.0 and 2.1 s.
+**Starvation alone does not start it.** With 20, 11 and 6% of a core, beside busy loops, no host reconnected, and the p99 of renewals was 0.3, 1.0 and 2.1 s.
 At 6%, two runs lost 22 and 29 leases. Those whose history was printed were mostly just granted, so their streams probably waited at the stream limit.
 
 1. The generator finds a proxy frozen when its own probe is unanswered for 2 s. It then cancels the streams of all that proxy's hosts, *before* they have another connection.
@@ -60,7 +60,7 @@ Short queues and no idle time were also run on replicas, with 600,000 direct wor
 | A death, and the survivors run 85% of the time | 0; 2.5 s, with 2,334 hosts on the dead replica | 0; 12.9 s, with about 9,000 |
 | The same, with steal | Unfinished after 75 s, with about 2.4 cores | 218,188; 35 s, with 1.5 |
 
-The deaths are not comparable, because the dead replica's share of the hosts varies fourfold. Both collapses that were printed have the loop above: the generator moved hosts off living replicas.
+The deaths are not comparable, because the dead replica's share of the hosts varies fourfold. Both deaths in the last column have the loop above: the generator moved hosts off living replicas.
 
 ## Not built
 
