@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
@@ -30,11 +31,15 @@ type barrierKeys struct {
 
 func (k *barrierKeys) formatKeys(request *wire.ArriveRequest) {
 	k.open = append(append(k.open[:0], request.Name...), "/open"...)
-	prefix := append(append(k.tally.Key[:0], request.Name...), "/arrived/"...)
-	prefix = strconv.AppendUint(prefix, request.Generation, 10)
-	k.end = append(append(k.end[:0], prefix...), '/'+1)
-	k.tally.Key = append(prefix, '/') //nolint:gocritic // prefix is the buffer of that key.
+	k.tally.Key = appendTallyKey(k.tally.Key[:0], request)
+	k.end = append(k.end[:0], k.tally.Key...)
+	k.end[len(k.end)-1]++
 	k.arrival.Key = append(append(k.arrival.Key[:0], k.tally.Key...), request.Participant...)
+}
+
+func appendTallyKey(buffer []byte, request *wire.ArriveRequest) []byte {
+	buffer = append(append(buffer, request.Name...), "/arrived/"...)
+	return append(strconv.AppendUint(buffer, request.Generation, 10), '/')
 }
 
 func decodeArrive(request *wire.ArriveRequest, message []byte) error {
@@ -85,14 +90,33 @@ func (m *Machine) applyArrive(message []byte) error {
 	return nil
 }
 
+// prefetchArrivals loads what the creation of the keys of the decoded arrivals will access. It overwrites the store's
+// prefetched keys.
+func (m *Machine) prefetchArrivals() {
+	keys := make([][]byte, 0, MaxDecodedCommands)
+	buffer := m.primitives.arrivalKeys[:0]
+	var request wire.ArriveRequest
+	for index := range m.decoded {
+		if c := &m.decoded[index]; c.Kind == command.KindArrive && decodeArrive(&request, c.Request) == nil {
+			offset := len(buffer)
+			buffer = append(appendTallyKey(buffer, &request), request.Participant...)
+			keys = append(keys, buffer[offset:])
+		}
+	}
+	if len(keys) > 0 {
+		m.primitives.arrivalKeys = buffer
+		m.prefetchKeys(keys)
+	}
+}
+
 // parseTally returns zeros if value is not <arrived count>/<participant count>.
 func parseTally(value []byte) (arrivedCount, participantCount int64) {
 	if len(value) > 2*maxCounterBytes {
 		return 0, 0
 	}
 	arrivedText, participantText, _ := bytes.Cut(value, []byte("/"))
-	arrivedCount, arrivedErr := strconv.ParseInt(string(arrivedText), 10, 64)
-	participantCount, participantErr := strconv.ParseInt(string(participantText), 10, 64)
+	arrivedCount, arrivedErr := parseDecimal(arrivedText)
+	participantCount, participantErr := parseDecimal(participantText)
 	if arrivedErr != nil || participantErr != nil || arrivedCount < 1 || participantCount <= arrivedCount {
 		return 0, 0
 	}
@@ -102,12 +126,13 @@ func parseTally(value []byte) (arrivedCount, participantCount int64) {
 // recordArrival returns the number of arrivals in the current generation, or 0 if it has opened that.
 func (m *Machine) recordArrival(keys *barrierKeys, participantCount int64) (arrivedCount int64, err error) {
 	transaction := m.store.Begin()
+	_, isRepeated := transaction.Get(keys.arrival.Key)
+	// The store remembers this last lookup for the put of the tally.
 	previousCount, statedCount := parseTally(m.store.GetUncommitted(keys.tally.Key).Value)
 	if statedCount != 0 && statedCount != participantCount {
 		return 0, newMismatchError("participant_count is %d, but the earlier arrivals of the generation stated %d",
 			participantCount, statedCount)
 	}
-	_, isRepeated := transaction.Get(keys.arrival.Key)
 	if isRepeated && statedCount != 0 {
 		return previousCount, nil
 	}

@@ -207,22 +207,33 @@ func (p *replicaPair) disturbReplicas(random *rand.Rand) {
 	requireEqual(t, "the partial hash of the second replica", p.restarting.GetPartialHash(), p.slow.GetPartialHash())
 }
 
-// BenchmarkArrive counts arrivals in random order, with the openings and the work of their deletions.
+// BenchmarkArrive counts arrivals in random order and in prefetched series, with the openings and the work of their deletions.
 func BenchmarkArrive(b *testing.B) {
 	for _, participantCount := range []int{100, 100_000} {
 		b.Run(fmt.Sprint("participants=", participantCount), func(b *testing.B) {
 			m := newLockMachine(b)
 			order := rand.Perm(participantCount)
-			var encoded, participant []byte
-			var result Result
+			var series [MaxDecodedCommands][]byte
+			var participant []byte
+			requireSuccess := func(result *Result) {
+				if result.Err != nil {
+					b.Fatal(result.Err)
+				}
+			}
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				participant = strconv.AppendInt(participant[:0], int64(order[index%participantCount]), 10)
-				encoded = wire.AppendBytes(append(encoded[:0], byte(command.KindArrive), 0), 1, []byte("barrier"))
+				encoded := append(series[index%len(series)][:0], byte(command.KindArrive), 0)
+				encoded = wire.AppendBytes(encoded, 1, []byte("barrier"))
 				encoded = wire.AppendBytes(wire.AppendInt(encoded, 2, int64(index/participantCount)), 3, participant)
 				encoded = wire.AppendInt(encoded, 4, int64(participantCount))
-				if m.Apply(encoded, &result); result.Err != nil {
-					b.Fatal(result.Err)
+				series[index%len(series)] = encoded
+				if (index+1)%len(series) == 0 {
+					for _, encoded := range series {
+						m.DecodeCommand(encoded)
+					}
+					m.PrefetchState()
+					m.ApplyDecoded(len(series), requireSuccess)
 				}
 				m.reclaimPeriodically(index)
 			}

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"math"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -29,13 +30,20 @@ func newCounterError(format string, arguments ...any) error {
 	return failure.NewError("quorate: "+format, arguments...)
 }
 
+// parseDecimal uses Atoi, which is several times as fast as ParseInt. It does not compile where int has 32 bits.
+func parseDecimal(text []byte) (int64, error) {
+	const _ int = math.MaxInt64
+	number, err := strconv.Atoi(string(text))
+	return int64(number), err
+}
+
 // parseCounter returns the number in record, or 0 if that is absent.
 func parseCounter(record *kv.KeyValue) (int64, error) {
 	if record.Version == 0 {
 		return 0, nil
 	}
 	if len(record.Value) <= maxCounterBytes {
-		if number, err := strconv.ParseInt(string(record.Value), 10, 64); err == nil {
+		if number, err := parseDecimal(record.Value); err == nil {
 			return number, nil
 		}
 	}

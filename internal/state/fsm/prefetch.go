@@ -22,6 +22,7 @@ func (m *Machine) PrefetchState() {
 	if !m.queues.IsEmpty() {
 		m.prefetchQueueState()
 	}
+	m.prefetchArrivals()
 	var nameHashes [MaxDecodedCommands]uint64
 	keyHashes, sessionIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]uint64, 1, 1+MaxDecodedCommands)
 	writes, leaseUses := make([]*command.Decoded, 0, MaxDecodedCommands), make([]leaseUse, 0, MaxDecodedCommands)

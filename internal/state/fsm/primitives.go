@@ -19,6 +19,8 @@ const maxIdentifierBytes = 1024
 type primitiveBuffers struct {
 	counterPut  wire.PutRequest
 	barrierKeys barrierKeys
+	// arrivalKeys backs the keys of prefetchArrivals.
+	arrivalKeys []byte
 
 	submit wire.SubmitRequest
 	// submittedItem is nil, or a ready item of the first touched name that the table lacks. The grants that follow its
