@@ -63,3 +63,14 @@ Not built:
 - That the release mostly waits behind the predecessor's next `Acquire`. On 32 vCPUs, 9 to 24% of the traced releases waited for an earlier write.
 - That the pollers pace, because the contenders look like open-loop clients. They did not sleep once in three runs.
 - That a follower learns the commit index late. The leader sends it in the step that commits.
+
+## Through proxies
+
+The mutex pays for both proxy tiers several times per handover, so the target is met there. These are three runs of 2 s with 100 waiters on 32 quiet cores, with three rack proxies.
+
+| Handovers a second | `package` | `mutex` | `lean` |
+|---|---|---|---|
+| Direct | 792, 715, 758 | 481, 420, 490 | 918, 850, 936 |
+| Deployed | 651, 602, 670 | 265, 243, 258 | 732, 630, 701 |
+
+Directly, the ratio of 1.5 to 1.7 needs about 250 µs less per handover. Without any `Acquire` the package gained only 10% above, and even `lean` has 1.9 to 2.0. No further variant was tried.

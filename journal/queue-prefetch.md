@@ -68,3 +68,42 @@ The same prefetch for the arrival's key gained nothing beyond the noise, and is 
 3.5 → 3.8, 3.2 → 3.1, 3.3 → 3.3, 4.6 → 4.3, 4.0 → 4.1, 3.9 → 3.7, 3.9 → 3.9 and 4.6 → 3.9. An arrival also puts the tally. Avoiding that second put would change the barrier's keys, and was not tried.
 
 With unchanged code for arrivals, three later runs on 32 quiet cores had median generations of 274, 255 and 250 ms, against the target of 300. The 356 ms of [lock-benchmark](lock-benchmark.md) were from an earlier build.
+
+## Fewer searches
+
+At 50,000 jobs a second apply is busy for 85 to 90% of the time, so each percent shortens the claims' tail. A profile of 13,000 samples had no function with over 4% of its own.
+
+Runs of one benchmark on a busy machine differed by 50%. So all builds ran **at the same time on one core**, and their user CPU time was compared, on each of four cores.
+Two copies of one build then differ by under 1%. The figures are sums in seconds. They include the set-up and the reclamation, which no change shortens.
+
+| Change | `BenchmarkJob`, 60,000 workers | Gain |
+|---|---|---|
+| Together: both tables remember the last changed queue, a list's search makes no calls, and a `Complete` without operations looks up its item and worker once | 27.97, 27.75 → 26.92 | 3.4% |
+| A single submitted item goes to an idle worker without entering the ready items | 15.78 → 15.26 | 3.3% |
+| A lease's emptied list stays in the map for the worker's next claim, and the response for a waiting worker decodes no job | 15.26 → 14.88 | 2.5% |
+| Not kept: varints of nine bytes in a record are decoded as one word | 14.88 → 15.06 | None |
+| Not kept: profile-guided optimization, from a profile of this benchmark | 22.15 → 21.44 | 3.2%, for a slower build of everything |
+
+An `Access` now also decides a range by its short prefixes. That check was 2% of a replica's apply. The benchmark has no auth, so its gain was not measured alone.
+No change alters a result: the digests of `test/upgrade` are the same.
+
+| Change | `BenchmarkArrive`, 100,000 participants in series of 64 | Gain |
+|---|---|---|
+| The tally is read directly before its put, and numbers are parsed by `Atoi` | 20.57 → 20.02, 18.44 → 18.07 | 2.4% |
+| A prefetch of the arrival's hash slot | 21.43 → 20.86, 18.07 → 17.64 | 2.5% |
+| Not kept: also of its path in the tree, like the attempt above | 21.43 → 21.39 | It costs what the slot gains |
+
+Writing the tally only once would need a count of the range whenever another write has come between two arrivals, which [doubles their cost](barriers-and-counters.md). It was not built.
+
+These alternating runs had 32 cores, three rack proxies if deployed, and 4 s after a warm-up of 2 s. The host withheld 1.0 and 1.5 cores in the first two runs of the former build, and under 0.2 in all others.
+
+| | Before | After |
+|---|---|---|
+| 60,000 workers at 50,000 jobs/s, direct: claim p99, ms | 142, 32, 87 | 22, 17, 18 |
+| Deployed | 1,130, 131, 142 | 140, 21, 24 |
+| 1,000,000 items, deployed: jobs/s (earlier runs of 5 s with a profiler, without the second and third change) | 51,200, 54,600, 63,400 | 72,900, 60,000, 60,400 |
+| Barrier of 100,000, deployed: median generation, ms | 379, 328, 346 | 328, 309, 360 |
+| 8,000 locks of 7 waiters, direct: µs per grant | 95, 98, 92 | 93, 88, 98 |
+
+The p99 of 20 ms is about reached directly, and **missed through proxies**. The barrier and the locks changed by less than the noise, and **miss their 300 ms and 60 µs**.
+The host matters more than these changes: in runs of 2 s with up to 2.4 cores withheld, the former build had 40,400 to 48,800 jobs a second with 1,000,000 items.

@@ -44,6 +44,9 @@ Python still keeps every watch, and processes that each loop on one of many name
 | 2,000 locks of 7 waiters, deployed: events per grant | 2.83, 2.87 | 2.86, 2.90 |
 | µs per grant in the proxies | 131, 129 | 132, 127 |
 
+**Python keeps its three events.** With [the same rule](experiments/python-one-event.patch), 11 processes on one lock got 1.0 events per grant instead of 3.0. But their handovers fell from 422, 453 and 422 a second
+to 419, 385 and 383 on 32 quiet cores, below the target of 400: a cancellation and a creation cost the client more than two events do. It is not kept.
+
 ## What stands in the way
 
 - **60 µs directly.** The bound above is 92. In a profile of the former build at 105 µs, three applies take 30% of the samples, socket calls 15%, and consensus and storage 16%. The same replicas take 50 µs behind a proxy, whose batches are six times as large.

@@ -223,7 +223,8 @@ func BenchmarkArrive(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				participant = strconv.AppendInt(participant[:0], int64(order[index%participantCount]), 10)
-				encoded := append(series[index%len(series)][:0], byte(command.KindArrive), 0)
+				encoded := series[index%len(series)][:0]
+				encoded = append(encoded, byte(command.KindArrive), 0)
 				encoded = wire.AppendBytes(encoded, 1, []byte("barrier"))
 				encoded = wire.AppendBytes(wire.AppendInt(encoded, 2, int64(index/participantCount)), 3, participant)
 				encoded = wire.AppendInt(encoded, 4, int64(participantCount))
