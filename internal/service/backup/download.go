@@ -87,6 +87,12 @@ func NewTrailerVerifier() *TrailerVerifier { return &TrailerVerifier{digest: sha
 
 // AddBytes takes the next part of the backup.
 func (v *TrailerVerifier) AddBytes(data []byte) {
+	if hashedCount := len(data) - sha256.Size; hashedCount > 0 {
+		v.digest.Write(v.trailer)
+		v.digest.Write(data[:hashedCount])
+		v.trailer = v.trailer[:0]
+		data = data[hashedCount:]
+	}
 	v.trailer = append(v.trailer, data...)
 	hashedCount := max(len(v.trailer)-sha256.Size, 0)
 	v.digest.Write(v.trailer[:hashedCount])

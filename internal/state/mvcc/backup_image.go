@@ -33,8 +33,10 @@ func (c *Capture) BuildBackupImage() kv.Image {
 		compactSequence: c.compactSequence, changedKeys: map[string]compactedChanges{},
 		deadRecords: slices.Clone(c.metadata.deadRecords),
 	}
-	for _, chunkIndex := range c.eventChunks {
-		r.collectChangedKeys(c.chunks[chunkIndex], r.deadRecords[chunkIndex], &c.metadata)
+	if c.metadata.compactRevision > 0 {
+		for _, chunkIndex := range c.eventChunks {
+			r.collectChangedKeys(c.chunks[chunkIndex], r.deadRecords[chunkIndex], &c.metadata)
+		}
 	}
 	if c.compactSequence > c.metadata.firstSequence {
 		for chunkIndex, chunk := range c.chunks {
