@@ -104,3 +104,47 @@ the previous group's work, it took 1.13, 0.89 and 0.96 s. The ranges overlap, so
 
 Parsing each chunk while the next is read was not built. It is a fifth of the indexing, so it would save about 0.15 s, and a damaged snapshot would be found only after the
 state machine had been changed. The other passes need all chunks. Reaching the target takes an image that holds the indexes, and a shorter log.
+
+### Where a start spends its time
+
+One replica with 2.0 GB, killed right after the bulk load, on four cores of a busy machine.
+
+| Phase | Seconds |
+|---|---|
+| Reading the snapshot | 0.65-0.75, or 2.5 if the hypervisor has taken the free pages back |
+| Reading the WAL | 0.08-0.14 |
+| Parsing the chunks | 0.12-0.19 |
+| Hash index | 0.23-0.33 |
+| Ordered index | 0.35-0.43 |
+| Replay, on one core | 0.35-1.1, by the length of the log |
+
+The start takes 4.4 to 5.5 s of CPU, which is 1.1 to 1.4 s on four cores. The target is 1.2 s, so no overlap of these phases reaches it.
+
+| Tried | Result |
+|---|---|
+| [Parsing each chunk while the others are read](experiments/parse-while-reading.patch), into a state that a damaged snapshot discards | The read took 0.08 s longer, and the whole start 2.11-2.42 s against 2.11-2.34, in six pairs. Dropped |
+| The same on the readers' goroutines | 2.20-2.85 s against 2.10-2.62. Dropped |
+| Prefaulting 512 MiB more, since page faults were 27% of one replay | The replay fell from 0.80-1.01 s to 0.67-0.70, but the start took 2.30-2.87 s against 2.56-2.69. Dropped |
+| Letting the heap's prefaulting run during the replay | 0.83-1.17 s of replay. Dropped |
+
+## From 1 to 10 GB
+
+The 32-core machine, four cores per replica, with `--data-scale` 0.5, 1, 2.5 and 5. Each figure is one run. Time and memory are linear: a restart takes 1.1 s plus 0.7 s per GB,
+a rebuild 1.1 to 1.25 s per GB, and either peaks at about 0.5 GiB plus 1.2 GiB per GB.
+
+| Snapshot, GB | 0.96 | 2.0 | 5.3 | 10.8 |
+|---|---|---|---|---|
+| Restart, s | 1.85, 1.81 | 2.51, 2.49 | 5.39, 5.15 | 8.82 |
+| Plain read, s | 0.42, 0.45 | 0.80, 0.77 | 2.18, 2.25 | 4.63 |
+| Their ratio | 4.4, 4.0 | 3.1, 3.2 | 2.5, 2.3 | 1.9 |
+| Peak MiB of the restart | 1,627, 1,601 | 3,076, 3,037 | 6,970, 7,103 | 13,461 |
+| Rebuild, s | 1.18 | 2.15 | 5.97 | 13.44 |
+| Peak MiB of the rebuild | 1,606 | 3,154 | 6,702 | 13,447 |
+| First backup, MB/s | 604 | 380, 361; now 519 | 307 | Now 551 |
+| Further backups, MB/s | 817 | 834, 904, 970; now 828, 915 | 789 | Not run |
+| Peak MiB of the backup's replica; of the leader after the load | 2,326; 2,379 | 3,999; 3,982 | 7,707; 7,663 | 14,699; 13,761 |
+
+**The first backup misses 700 MB/s.** It writes to memory and disk blocks that the virtual machine has not used yet. The file now keeps only 64 MiB in the page cache, and its checksum needs no copy.
+Those two gave the figures marked "now", together with the change below. On a machine with a warm page cache they gained nothing: 2.4-3.1 s against 2.3-3.4 for 2 GB. The disk's share was not measured.
+
+A store that was never compacted no longer scans its history before the first byte. Alone, that took a backup on four shared cores from 2.8-3.4 s to 2.3-3.1, and the median from 2.9 to 2.55.
