@@ -45,6 +45,9 @@ Leases are lost of the 10,000 that move. An asterisk marks a run in which the ge
 The first two were kept, and only together: long polls lengthen the shard's quantum, and short queues still run between every two sockets. Neither was run without another change.
 The cost is that the moved watches return later while the starvation lasts: after 6 to 8 s at the median, instead of 3 to 5.
 
+The final build gained less. In two alternating pairs of "Death", `c64b2df4` lost 0 and 930 leases with a p99 of 4.9 and 6.1 s, and the final build 0 and 237 with 4.2 and 5.7 s.
+While the machine had 2 to 5 cores of steal, it lost 563 and 476 in "Death" and 4,623 in "Pause", with no run of `c64b2df4` beside them. So the change raises the threshold a little, and the known issue remains.
+
 **Wrong guess:** that the handshakes were the problem, because they timed out. Removing the idle time ends their timeouts and is best after a death.
 But then all first inputs arrive at once, the probe waits behind them, and step 3 follows in most runs. It was not kept.
 
