@@ -144,7 +144,7 @@ a rebuild 1.1 to 1.25 s per GB, and either peaks at about 0.5 GiB plus 1.2 GiB p
 | Further backups, MB/s | 817 | 834, 904, 970; now 828, 915 | 789 | Not run |
 | Peak MiB of the backup's replica; of the leader after the load | 2,326; 2,379 | 3,999; 3,982 | 7,707; 7,663 | 14,699; 13,761 |
 
-**The first backup misses 700 MB/s.** It writes to memory and disk blocks that the virtual machine has not used yet. The file now keeps only 64 MiB in the page cache, and its checksum needs no copy.
+**The first backup misses 700 MB/s.** The likely cause is that it writes to memory and disk blocks that the virtual machine has not used yet. The file now keeps only 64 MiB in the page cache, and its checksum needs no copy.
 Those two gave the figures marked "now", together with the change below. On a machine with a warm page cache they gained nothing: 2.4-3.1 s against 2.3-3.4 for 2 GB. The disk's share was not measured.
 
 A store that was never compacted no longer scans its history before the first byte. Alone, that took a backup on four shared cores from 2.8-3.4 s to 2.3-3.1, and the median from 2.9 to 2.55.
