@@ -25,6 +25,18 @@ The hold ends after five ACKs, and the next one needs a full socket again, so a 
 
 The first PING and the worker's own scheduling remain. A smaller buffer shortens that backlog, but smaller reads cost the starved machine a third of its deliveries, and its writes took longer.
 
+Later alternating runs, on a busier machine:
+
+| Build | Delivery p99 of the healthy generator | Million deliveries/s of the starved one |
+|---|---|---|
+| `c64b2df4` | 1,335, 991, 1,638, 1,745, 369, 1,671 | 4.0, 6.2, 4.4, 4.3, 6.5, 5.2 |
+| Only the feed's connection | 1,483, 1,262, 1,573 | 5.0, 6.0, 4.0 |
+| Only the hold | 569, 381, 379 | 4.0, 4.5, 4.1 |
+| Both; the first five also have later changes | 688, 692, 627, 844, 412, 598, 416, 397 | 3.0, 3.2, 3.5, 2.8, 5.3, 3.4, 4.1, 4.0 |
+
+**The target of 250 is missed, and the hold costs the starved machine about a quarter of its deliveries.** The guess is that a held watcher leaves the position of the others, and needs pages of its own. That was not traced.
+It was kept, because those watchers are seconds late without it too, and the other machines' watchers are not.
+
 ## A full link
 
 The link from the second rack proxy carries 50 Mbit/s, three quarters of the need, with a queue of 200 packets.
@@ -34,6 +46,8 @@ The link from the second rack proxy carries 50 Mbit/s, three quarters of the nee
 | One connection | 1,720 / 5,046 | 3,169 | 4.1 | 1,827 |
 | The feed under [the window of Watch streams](watch-events-delay-responses.md) | 301 / 733 | 96 | 1.3 | 258 |
 | **A connection for the feed** | 91 / 332 | 0 | 3.9 | 200 |
+
+Two further alternating pairs had a write p99 of 1,884 and 2,163 with one connection, and 100 and 115 with two.
 
 With packets of 9,000 bytes and a queue of 40, the write p99 was 1,458 to 1,851 in three runs with one connection, and 408 to 995 in four with two. Refusals fell from about 3,000 to at most 174.
 **But more writes failed:** 375, 366, 182 and 3, against 0, 0 and 150. The losses end a connection by its acknowledgment timeout, which ends all to that upstream, and those hosts had no other.

@@ -59,4 +59,5 @@ On five cores, a proxy without the tuned collector made 163 and 168 against 184 
 
 In a traced run of 35 s at scale 0.1, a read took 2.6 / 30, a rack proxy 71 µs and a host proxy 201. Six seconds had a p99 of 44 to 56, and the median second 9.
 In the three worst, the replicas answered within 0.9 ms at the p99, while all three rack proxies had iterations of 8 to 17 ms and saw upstream latencies of 16 to 57. Only one collection of a rack proxy coincided.
-So the stalls are on the 16 cores that the proxies share with the generator, and they hit all rack proxies at once.
+So the stalls are on the 16 cores that the proxies share with the generator, and they hit all rack proxies at once. **Their cause was not found**, and nothing was changed for this row.
+The suspects are global puts in close succession, each of which wakes all 300 hosts, and the hedged reads that follow.

@@ -94,6 +94,6 @@ All are single runs of `43f82a6f` on unselected machines, of 20 to 40 s.
 ## What stands in the way
 
 - **The machines.** The bare path's p99 is above the objective in every deployed run, and the overall p99 is that of the one to three machines whose cores were withheld. A verdict needs dedicated machines.
-- **At rate 10 the median is 2.5 times its limit,** also on machines without steal, where a rack proxy uses 2 of its 3 cores. That is the product's part, and it has not been traced at this size.
-- **A host's writes share a connection with its events.** A connection of their own would confine a starved host's delay to its own watchers.
+- **At rate 10 the median is 2.5 times its limit,** also on machines without steal, where a rack proxy uses 2 of its 3 cores. That is the product's part, and it was [traced later](rack-proxy-stages.md) on one rack.
+- **A host's writes share a connection with its events.** A connection of their own would confine a starved host's delay to its own watchers. That guess was [mostly wrong](calls-behind-events.md).
 - **A rack proxy that is starved for minutes loses leases,** because [the generator moves its hosts back and forth](starved-proxy.md).
