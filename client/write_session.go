@@ -76,6 +76,13 @@ func (p *writeSessionPool) returnSession(session *writeSession) {
 	}
 }
 
+// discardIdleSessions follows the end of a session. The idle ones have probably ended too, and each would cost a retry.
+func (p *writeSessionPool) discardIdleSessions() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = nil
+}
+
 func (p *writeSessionPool) deferOpening() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -165,6 +172,7 @@ func (w *numberedWrite) sendAttempt(ctx context.Context, l *link) error {
 		w.doubt = nil
 	case hasStatus(err, outcome.ErrSessionEnded):
 		w.session.number.SessionID = 0
+		w.session.cluster.writeSessions.discardIdleSessions()
 		if w.doubt == nil {
 			return newRefusalError(status.Convert(err).Message())
 		}

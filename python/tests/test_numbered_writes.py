@@ -35,6 +35,21 @@ def test_timeout_of_write_in_doubt_is_unknown_outcome(deployment: Deployment, in
     assert client.add_to_counter("counter") == 3
 
 
+def test_write_does_not_try_each_ended_session(deployment: Deployment) -> None:
+    deployment.start_replica()
+    client = deployment.open_client()
+    assert client.add_to_counter("counter") == 1
+    pool = client._connection.selector.current.cluster.write_sessions
+    sessions = [pool.take_session() for _ in range(1000)]
+    first_id = sessions[0].id if sessions[0] else 0
+    for index, session in enumerate(sessions):
+        assert session
+        # The replica has no session with this ID.
+        session.id = first_id + 1 + index
+        pool.return_session(session)
+    assert client.add_to_counter("counter") == 2
+
+
 def test_proxy_gets_one_copy(deployment: Deployment, interceptors: Interceptors) -> None:
     deployment.start_replica()
     address = find_free_address()

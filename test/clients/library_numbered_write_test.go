@@ -145,3 +145,32 @@ func TestReplicaRefusesInvalidWriteNumber(t *testing.T) {
 		}
 	}
 }
+
+// Each attempt in an ended session costs a retry delay, so one write must not try them all.
+func TestLibraryWritesAfterAllWriteSessionsEnd(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	replica := c.Replicas[0]
+	replica.Stop()
+	diskWithoutSessions := replica.CopyDisk()
+	c.StartAll()
+	store := openLibrary(t, client.Config{Endpoints: c.GetEndpoints()})
+	var writers sync.WaitGroup
+	for range 1000 {
+		writers.Go(func() {
+			// The key is absent, so the revision stays, and the client sees no rollback.
+			if _, err := store.Delete(testutil.NewContext(t), "absent"); err != nil {
+				t.Errorf("the delete returned %v, expected no error", err)
+			}
+		})
+	}
+	writers.Wait()
+	replica.Stop()
+	replica.RestoreDisk(diskWithoutSessions)
+	replica.RemoveWitness()
+	c.StartAll()
+	testutil.RequireResult(store.Get(testutil.NewContext(t), "counter"))(t)
+	if sum := testutil.RequireResult(store.Add(testutil.NewContext(t), "counter", 1))(t); sum != 1 {
+		t.Errorf("the sum is %d, expected 1", sum)
+	}
+}

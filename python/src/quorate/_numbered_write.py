@@ -52,6 +52,7 @@ class NumberedWrite(Generic[Response]):
                 self.doubt = None
             elif error.message == SESSION_ENDED_MESSAGE:
                 session.id = 0
+                session.pool.discard_idle_sessions()
                 if not self.doubt:
                     raise build_refusal(error.message) from None
             elif may_be_executed(error) and is_transient(error) and not error.message.startswith(APPLIED_PREFIX):

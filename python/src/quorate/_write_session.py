@@ -57,5 +57,9 @@ class WriteSessionPool:
             session.last_use_time = read_clock()
             self._idle.append(session)
 
+    def discard_idle_sessions(self) -> None:
+        """Call it when a session has ended. The idle ones have probably ended too, and each would cost a retry."""
+        self._idle.clear()
+
     def defer_opening(self) -> None:
         self._next_open_time = read_clock() + _OPEN_RETRY_DELAY
