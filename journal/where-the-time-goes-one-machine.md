@@ -156,3 +156,15 @@ A growth of 900 MiB per cycle would remove a third of them, but leaves 0.1 GiB t
 **Rate 10** was not attempted. At rate 8 the pollers use 8.1 cores: reads 2.7, deliveries 1.6, input 1.4, history scans 1.0 and socket writes 1.0. The generator computes on 13.8, and in a smaller run its costliest function had 6%.
 
 At scale 1, `recvfrom` also sends bare acknowledgments, which take 3.6% of a replica's time. Linux does so after a second small segment, and no socket option against it was found.
+
+### Runs of 60 s with both changes
+
+`4fd07cc8` with 2 GB and without the patch, one run each, in this order on one machine.
+
+| Load | Steal | Read | Write | µs per request | Objective |
+|---|---|---|---|---|---|
+| Scale 1 | 1.6 | 2.8 / 18 | 4.7 / 22 | 37.0 | Missed |
+| `--client batch --rate 2` | 6.1 | 5.7 / 24 | 9.7 / 31 | 11.9 | Missed |
+| `--client batch --rate 1` | 0.03 | 1.1 / 2.2 | 1.9 / 5.4 | 33.5 | **Met** |
+
+So 1 is the largest rate that was shown to meet the objective. Rate 2 has no run on a quiet host.
