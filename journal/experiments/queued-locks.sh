@@ -23,7 +23,7 @@ run_workload() {
 	bin/quorate-bench run-local -q --system "q=${QUORATE:-bin/quorate}" --replicas 3 \
 		--server-cores "${SERVER_CORES:-0-11}" --topology "$topology" $proxy_flags -- \
 		"$@" --duration "${DURATION:-5s}" --warmup "${WARMUP:-3s}" 2>&1 |
-		grep -oE "($figures) [0-9.]+|$rates|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}|$failures|steal: ([1-9]|0.[3-9])[0-9.]*" |
+		grep -oE "($figures) [0-9.]+|$rates|not joined [0-9]+|FAILED.*|^quorate-bench.*|^  [0-9]+ x .{0,60}|$failures|steal: [0-9.]+" |
 		paste -sd,
 }
 

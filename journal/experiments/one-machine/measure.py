@@ -41,8 +41,23 @@ CLIENTS = {
     "getStock": f"get {SMALL} --client stock", "putStock": f"put {SMALL} --client stock",
     "getJSON": f"get {SMALL} --client json --clients 200", "putJSON": f"put {SMALL} --client json --clients 200",
 }
+SUSTAINED = "--duration 2s --warmup 0.5s"
+SMALL_OPERATIONS = {"get": f"get {SMALL}", "put": f"put {SMALL}", "txn16": "txn --value-size 16 --clients 8000", "renew": "keepalive"}
+HERD = "--server-cores 0-9 --client-cores 16-31 --processes 2"
 # Each group is (flags of run-local, flags of every workload, workloads by label).
 GROUPS = {
+    "fleetMinute": (DIRECT, "", {"fleet": "fleet --duration 60s"}),
+    **{f"fleetRate{rate}": (DIRECT, "--client batch --duration 15s", {"batch": f"fleet --rate {rate}"}) for rate in (5, 10)},
+    "fleetLight": (DIRECT, "", {"0.02": "fleet --scale 0.02 --duration 8s --warmup 2s"}),
+    "smallDirect": (DIRECT, SUSTAINED, SMALL_OPERATIONS),
+    "smallRack": ("--topology aggregated", SUSTAINED, {**SMALL_OPERATIONS, "txn16": f"txn --value-size 16 {SMALL}"}),
+    "smallRackEtcd": ("--topology aggregated", SUSTAINED, {"get": f"get {SMALL}", "put": f"put {SMALL}", "txn16": f"txn --value-size 16 {SMALL}"}),
+    "herdDirect": (f"--topology direct {HERD}", "", {"herd": "herd --duration 13s"}),
+    "herdDeployed": (f"--topology deployed --proxy-cores 10-15 {HERD}", "", {"herd": "herd --duration 13s"}),
+    # A million workers with a TTL of 10 s, and 333,000 further leases that fall due together.
+    "expiryMillion": (DIRECT, "--client batch --scale 16.67 --rate 0.1 --ttl 1s --read-factor 0.1 --data-scale 0.01", {
+        "expiry": "fleet --scenario mass-expiry --scenario-delay 1s --duration 14s --warmup 1s",
+    }),
     "direct": (DIRECT, SHORT, OPERATIONS),
     "rack": (RACK, SHORT + " --connections 12", OPERATIONS),
     # Behind etcd's proxy, renewals fail with auth.
@@ -93,7 +108,10 @@ def format_result(path, label):
     counter_name = {"watch": "deliveries", "broadcast": "deliveries", "lock": "acquisitions", "lock1": "acquisitions"}.get(label, "requests")
     text = format_number(counters[counter_name] / seconds / 1000)
     replica_cores = sum(server["cpu_seconds"] for server in result["servers"]) / seconds
+    if label == "herd" and "scenario" in latencies:
+        text = f"lists {latencies['scenario']['count']} last {latencies['scenario']['max_ms']:.0f} {text}"
     if result["has_objective"]:
+        text += f" p50re{format_number(latencies['read']['p50_ms'])}"
         for name in ("read", "write", "lock", "watch", "expiry_delay", "send_lag"):
             if name in latencies:
                 text += f" {name[:2]}{format_number(latencies[name]['p99_ms'])}"
@@ -107,9 +125,8 @@ def format_result(path, label):
         text += "/" + format_number(max((value["p99_ms"] for name, value in latencies.items() if name != "send_lag"), default=0))
         if len(result["servers"]) == 1 or label == "echo":
             text += f" cpu{replica_cores:.1f}"
-        if result["steal_seconds"] / seconds >= 0.3:
-            text += f" st{result['steal_seconds'] / seconds:.1f}"
-    for name in ("refusals", "errors", "dropped", "leases_lost", "stalled_cutoffs"):
+        text += f" st{result['steal_seconds'] / seconds:.1f}"
+    for name in ("refusals", "timeouts", "errors", "dropped", "leases_lost", "stalled_cutoffs"):
         if counters[name]:
             text += f" {name}={counters[name]}"
     return text + (f" VIOLATIONS {result['violations']}" if result["violations"] else "")
