@@ -101,7 +101,7 @@ for group; do
 	recovery) measure_recovery --load "--scale 0.2 --rate 5 --read-factor 0.3" restart rebuild backup load rebuild ;;
 	large-recovery) measure_recovery --data-scale 4 --flags "--memory-limit 20GiB" restart rebuild ;;
 	failover)
-		run_step 400 bin/fault.test -test.v -test.run '^$' -test.bench Failover/read-index -test.benchtime "${TRIAL_COUNT:-20}x" \
+		run_step 600 bin/fault.test -test.v -test.run '^$' -test.bench Failover/read-index -test.benchtime "${TRIAL_COUNT:-20}x" \
 			-auth -scale 0.02 -serve-flags= | grep -oE '^BenchmarkFailover/read-index/[a-z-]+$|gaps: .*|[0-9.]+ leases-lost|^(--- )?FAIL.*|exit [0-9]+|\[[0-9]+s st.*' | paste -sd' '
 		;;
 	frozen-leader) run_step 90 bin/python/bin/python $experiments/frozen-leader/measure.py --rounds 1 ;;
