@@ -201,6 +201,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
 | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 | [fault-record](fault-record.md) | A record of 30 minutes under faults |
+| [audit-of-0.5](audit-of-0.5.md) | The promises of release 0.5 against records that share no code with the fault suite |
 
 ## Bug reports
 
