@@ -1,7 +1,7 @@
 """Fenced locks, elections, semaphores, work queues, barriers, watches and caches on Quorate 0.5 or later.
 
 A lock ends before another holder can start, a call that fails leaves no lock behind,
-and a write that may have been applied is never repeated.
+and a write is never executed twice.
 """
 
 from . import aio
