@@ -97,3 +97,8 @@ All are single runs of `43f82a6f` on unselected machines, of 20 to 40 s.
 - **At rate 10 the median is 2.5 times its limit,** also on machines without steal, where a rack proxy uses 2 of its 3 cores. That is the product's part, and it was [traced later](rack-proxy-stages.md) on one rack.
 - **A host's writes share a connection with its events.** A connection of their own would confine a starved host's delay to its own watchers. That guess was [mostly wrong](calls-behind-events.md).
 - **A rack proxy that is starved for minutes loses leases,** because [the generator moves its hosts back and forth](starved-proxy.md).
+
+## Release 0.5
+
+**Questions.** Do [the pause of events during a confirmation](calls-behind-events.md) and [the earlier start of a rack proxy's calls](rack-proxy-stages.md) remove the product's part above at full size?
+What are the release's figures on machines that were not selected? The cluster is again five replicas and 30 load machines.
