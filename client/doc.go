@@ -86,9 +86,9 @@
 //
 // A Put, Delete, Txn, Commit or Add that goes to a replica has a number, under which the cluster executes it once. It
 // is sent again until its outcome is known or its context ends. Each concurrent write needs a write session, which costs
-// one commit and ends after 10 idle minutes. A write has no number if it goes to a proxy, before cluster version 5, or
-// beyond 1,024 concurrent writes of a client or 32,768 sessions in use. It is then sent again only after a refusal,
-// which proves that it was not executed.
+// one commit and ends after 10 idle minutes. A write has no number if it goes to a proxy, before cluster version 5 and
+// for up to a minute afterwards, or beyond 1,024 concurrent writes of a client or 32,768 sessions in use. It is then
+// sent again only after a refusal, which proves that it was not executed.
 //
 // If a write may have been executed, its error is ErrOutcomeUnknown. That also matches the error of an ended context,
 // but never that context's cause, such as ErrLockLost.

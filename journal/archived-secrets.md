@@ -28,4 +28,6 @@ In a microbenchmark on a shared machine, a hit among 128 sessions took 13 to 14 
 
 - Replicas of 0.4 log the secret, so cluster version 4 has no protection. The finalization ends all sessions, and each proxy registers again.
   A write that it had sent twice by then has an unknown outcome.
+- The hashes of [the packages' sessions](numbered-client-writes.md) have no salt, because apply chooses their IDs after the proposer has hashed the secret.
+  With a full table, one search finds some secret in about 2^49 hashes. With auth, that can fail one write of another user, but cannot fake its success.
 - A proxy that repeats a registration across the finalization keeps a secret that the first copy may have logged, until that session ends.

@@ -108,8 +108,8 @@ These promises were tried once or twice through the command line, and held:
 |---|---|
 | The manual said that a client is the user of its certificate. A proxy ignores that name, so such a client gets `user name is empty` | Corrected in `docs/security.md` |
 | The manual said that locks and queues fail through a proxy of 0.4. They work, and fail only through a proxy of 0.5 behind one of 0.4 | Corrected in `docs/upgrade.md`, and added to the later runs |
-| A client with a revoked certificate reports a failed handshake and a timeout, but not the revocation | None |
-| `queue work` exits with the quota's error if the queue is empty and the quota has no room for a waiting worker | None: the queue is emptied first |
+| A client with a revoked certificate reports a failed handshake and a timeout, but not the revocation | Stated in `docs/security.md` |
+| `queue work` exits with the quota's error if the queue is empty and the quota has no room for a waiting worker | Stated in `docs/queues.md`. The queue is emptied first |
 
 ## Not checked
 
