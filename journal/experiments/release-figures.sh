@@ -20,7 +20,7 @@ run_step() {
 		'BEGIN { printf "[%.0fs st%.2f]\n", end - start, ticks / 100 / (end - start) }' | cat <(printf '%s ' "$output") -
 }
 
-run_local() { run_step 240 python3 $experiments/one-machine/measure.py "$RANDOM" "$@"; }
+run_local() { run_step 300 python3 $experiments/one-machine/measure.py "$RANDOM" "$@"; }
 
 shorten_lock_lines() {
 	sed -E 's/^(direct|deployed) //; s/ (--)?(ttl|join-timeout) 10m//; s/waiters /w/; s/grants\/s/g\/s/; s/handover /ho/g; s/ ms / /g
@@ -93,7 +93,7 @@ for group; do
 		run_step 40 $experiments/proxy-cpu/round-trips.sh $current deployed
 		DURATION=60s run_step 120 $experiments/proxy-speed.sh $current fleet
 		;;
-	rates) run_local fleetRate5,fleetRate10 new=$current ;;
+	rates) run_local fleetRates new=$current ;;
 	locks-direct | locks-deployed)
 		DURATION=3s WARMUP=2s PROXY_FLAGS="--proxies 3 --proxy-cores 12-23 --client-cores 24-31" \
 			run_step 400 $experiments/queued-locks.sh "${LOCK_GROUPS:-targets}" "${group#locks-}" | shorten_lock_lines

@@ -47,8 +47,9 @@ HERD = "--server-cores 0-9 --client-cores 16-31 --processes 2"
 # Each group is (flags of run-local, flags of every workload, workloads by label).
 GROUPS = {
     "fleetMinute": (DIRECT, "", {"fleet": "fleet --duration 60s"}),
-    "fleetRate5": (DIRECT, "--client batch --duration 15s", {"batch": "fleet --rate 5"}),
-    "fleetRate10": (DIRECT, "--client batch --data-scale 0.1 --duration 8s", {"batch": "fleet --rate 10"}),
+    "fleetRates": (DIRECT, "--client batch", {
+        f"rate{rate}": f"fleet --rate {rate} --duration {seconds}s" for rate, seconds in ((2, 60), (3, 60), (5, 10), (10, 4))
+    }),
     "fleetLight": (DIRECT, "", {"0.02": "fleet --scale 0.02 --duration 8s --warmup 2s"}),
     "smallDirect": (DIRECT, SUSTAINED, SMALL_OPERATIONS),
     "smallRack": ("--topology aggregated", SUSTAINED, {**SMALL_OPERATIONS, "txn16": f"txn --value-size 16 {SMALL}"}),
