@@ -1,0 +1,148 @@
+# Release 0.5 on one machine: every run, and its targets
+
+The programs are those of `81b5c8d6`, which later commits change only in comments. 0.4 is `1a5c2a9d`, and etcd is 3.7.4. All use the new generator.
+[release-figures.sh](experiments/release-figures.sh) has the commands, under the group names given here. Each of the three parts ran on a fresh AMD EPYC VM with 32 vCPUs and one disk, which ran nothing else.
+
+Cells list the runs in order, and none is omitted. Latencies are in ms. *Steal* is the mean number of cores that the hypervisor withheld. No answer failed a check, and no request failed unless a row says so.
+
+## Targets
+
+"Met" means in every run.
+
+| Target | Result |
+|---|---|
+| Direct `fleet` at scale 1 inside the objective | **Met**: read p99 3.3-4.3 |
+| The same at 28 µs per request | Missed: 33-36 |
+| Batch rate 5, then 10 | Missed: read p99 5.7-9.6; 140-426. Rates 2 and 3 met the objective in two runs of three |
+| Deployed at scale 0.1; 40 µs in a rack proxy, 160 in a host proxy | Missed: read p99 16-25; 68-69 and 184-188 µs |
+| Aggregated behind 2.8 ms: reads 5 / 10 | **Met**: 4.4 / 7.7-8.0 |
+| Deployed behind 2.8 ms: read p50 7.5 | **Met**, without a margin: 7.4-7.5 |
+| Puts of 16 B, aggregated: 230,000/s | **Met**: 238,000-262,000 |
+| Deployed: 240,000/s | Missed: 194,000-214,000 |
+| 1.5 cores at scale 0.02 | Missed: 2.6-2.8 |
+| Gets of 64 KiB through a rack proxy: 20,000/s | Missed: 9,450-10,500 |
+| JSON gets: 25,000/s | **Met**: 37,600-43,900 |
+| One lock at twice the rate of `concurrency.Mutex` | Missed with 100 direct waiters: 1.75-2.1 times. **Met** with 10,000 (2.4-2.6) and with 1,000 deployed (2.9-3.2). The mutex did not run with more |
+| One commit and one event per grant | **Met** when holders do not queue again: 1.00 and 0.99 |
+| Python: 400 handovers/s | Missed in one run: 369-426 |
+| 30,000 waiters join in 2 s, at 1 KB each | **Met** directly: 0.9 s, 955-986 B. Not measured through proxies |
+| 8,000 locks: 50,000 grants/s | **Met**: 71,700-77,700 |
+| At 60 µs per grant | Missed: 89-96 directly, 64-66 deployed |
+| With a handover p99 of 20 | **Met** directly: 6-14. Missed deployed: 25-35 |
+| Semaphore: 480 grants/s | **Met** directly: 484-489. Not measured through proxies |
+| `LockAny`: p99 50 | **Met** with 10 direct waiters: 10-18. Missed in one run with 10,000: 27-56. Not measured through proxies |
+| Work queue: 50,000 jobs/s | **Met** directly. Missed deployed: 49,600-50,300 with waiting workers, 48,700-65,200 with waiting items |
+| Claim p99 20 | Missed: 19.8-40 directly, 21-2,474 deployed |
+| 3 requests per job | **Met**: 2.0-2.8 |
+| A counter at half of the put rate | **Met** directly: 101-110%. Not measured through proxies |
+| A barrier of 100,000 in 0.3 s | Missed: the median is 274-330 ms directly, and 276-362 deployed |
+| 200 leases for 8,000 partitions | **Met** directly |
+| Single operations at 3 times etcd | **Met** for gets, puts, transactions and direct renewals: at least 4.4 times. The other workloads were not measured |
+| None slower than 0.4 | Missed for gets through a rack proxy: a median of 261,000 against 291,000. Direct renewals have 516,000 against 531,000, and one run of direct puts had 186,000 against 239,000. `0f4185e` was not measured |
+| 830,000 small conditional writes/s | **Met**: 847,000-1,046,000 |
+| 5 GiB with 2 GB of keys | **Met**: at most 4.2 GiB at the end of a run |
+| Recovery and failures | Not measured yet |
+
+The targets on separate machines and `endurance` are not part of these runs.
+
+## Part 1: throughput and latency
+
+Five replicas have three cores each, with mutual TLS and auth. The builds alternate.
+
+### `fleet`, `previous-fleet` and `rates`
+
+All are direct. The four batch rates follow each other on one cluster.
+
+| Run | Thousand requests/s | Read p50 | Read p99 | Write p99 | Watch p99 | Send lag p99 | Replicas' cores | Largest RSS, MiB | Steal | Objective |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5, 60 s | 344 | 1.98, 1.87, 1.84 | 4.29, 3.41, 3.26 | 6.62, 4.74, 6.43 | 43, 37.4, 33.5 | 0.15, 0.13, 0.12 | 12.28, 11.53, 11.30 | 3,987, 4,032, 4,068 | 0.04, 0.02, 0.01 | Met, met, met |
+| 0.4, 60 s | 344 | 2.27, 1.95, 1.93 | 8.32, 6.21, 6.5 | 7.49, 5.92, 6.75 | 44.3, 38.4, 38.9 | 0.14, 0.13, 0.13 | 13.92, 13.65, 13.61 | 4,001, 4,063, 3,972 | 0.03, 0.01, 0.01 | All missed |
+| Batch rate 2, 60 s | 687 | 1.83, 1.65, 1.61 | 5.5, 3.94, 3.69 | 7.58, 7.55, 7.65 | 22.8, 22.8, 22.4 | 0.18, 0.15, 0.16 | 12.67, 13.21, 13.12 | 4,141, 4,147, 4,080 | 0.52, 0.03, 0.02 | Missed, met, met |
+| Rate 3, 60 s | 1,031 | 2.13, 1.98, 1.89 | 6.01, 4.13, 3.95 | 7.74, 5.12, 4.83 | 28.5, 26.5, 26 | 0.18, 0.18, 0.16 | 13.33, 13.49, 13.38 | 4,223, 4,183, 4,159 | 0.21, 0.02, 0.01 | Missed, met, met |
+| Rate 5, 10 s | 1,718, 1,720, 1,719 | 2.93, 2.75, 2.78 | 9.6, 7.26, 5.73 | 8.57, 7.26, 6.27 | 39.7, 40.2, 36.6 | 0.27, 0.21, 0.21 | 13.80, 13.72, 13.83 | 4,231, 4,200, 4,160 | 0.02, 0.01, 0.01 | All missed |
+| Rate 10, 4 s | 3,287, 3,369, 3,404 | 26.5, 11.9, 14.1 | 301, 140, 426 | 260, 121, 340 | 336, 219, 328 | 268, 76.8, 170 | 12.74, 12.79, 12.78 | 4,310, 4,345, 4,263 | 0.06, 0, 0 | All missed |
+| 0.5, scale 0.02, 8 s | 6.9 | 0.48, 0.49, 0.43 | 0.98, 0.96, 0.85 | 1.88, 1.86, 1.63 | 2.13, 2.67, 1.71 | 0.2 | 2.83, 2.80, 2.60 | 267, 294, 297 | 0.01, 0.01, 0 | All met |
+| 0.4, the same | 6.9 | 0.50, 0.49, 0.46 | 1.04, 1.05, 0.96 | 1.81, 1.87, 1.67 | 1.98, 1.96, 1.85 | 0.2 | 2.92, 2.85, 2.75 | 286, 273, 281 | 0 | All met |
+
+At rate 10 the send lag shows that the generator is saturated too. Batch rate 1 did not run.
+
+### `operations`
+
+Thousands a second, then the p99s, in closed loops of 2 s. A proxy has one core; etcd's is its `grpc-proxy`, through which renewals fail with auth.
+Steal was at most 0.1, except in etcd's first round (0.2 to 1.6) and in one later run (0.2).
+
+| Workload | 0.5 | 0.4 | etcd |
+|---|---|---|---|
+| Direct `get` | 904, 1,039, 993; 1.8, 1.6, 1.6 | 872, 938, 936; 1.9, 1.8, 1.8 | 43.9, 50.4, 50.4; 43, 39, 41 |
+| `put`, 256 B | 186, 272, 289; 32, 6.9, 5.7 | 239, 278, 254; 6.9, 6.3, 6.6 | 25.3, 27.9, 28.4; 66, 69, 69 |
+| `txn`, 16 B, 8,000 clients | 847, 1,024, 1,046; 34, 17, 67 | 869, 987, 923; 18, 18, 16 | 20.2, 22.5, 24.7; 618, 569, 582; with 23,579, 34,543 and 33,215 refusals |
+| `keepalive` | 515, 530, 516; 2.9, 2.7, 3.0 | 470, 531, 531; 3.3, 2.9, 2.6 | 35, 41.5, 45; 130, 77, 143 |
+| One rack proxy: `get` | 258, 261, 315; 6.4, 5.4, 4.5 | 292, 291, 288; 5.1, 4.7, 5.2 | 25, 26.3, 29.6; 90, 86, 76 |
+| `put`, 256 B | 117, 123, 178; 13, 11, 9.3 | 83.8, 82.4, 94.2; 18, 18, 17 | 25.7, 28.2, 30.8; 87, 73, 82 |
+| `txn`, 16 B | 182, 178, 192; 9.1, 8.1, 8.3 | 101, 98.6, 91.8; 16, 15, 17 | 20.3, 21.2, 24; 97, 87, 110 |
+| `keepalive` | 265, 302, 303; 5.6, 5.0, 4.8 | 232, 264, 290; 6.7, 5.4, 4.9 | |
+
+The slow first run of direct puts had no steal, and its cause was not traced. Neither was that of the slower gets through a proxy.
+
+### `proxies`
+
+Runs last 3 s, with at most 0.08 cores of steal. The rows with a delay have three replicas of two cores, and 2.8 ms of round trip.
+
+| Row | 0.5 | 0.4 |
+|---|---|---|
+| Puts of 16 B a second, aggregated | 238,062, 257,198, 261,525 | 83,120, 108,018, 89,858 |
+| Deployed | 193,780, 214,473, 199,240 | 191,010, 212,600, 197,437 |
+| Gets of 64 KiB a second | 9,841, 10,471, 9,451 | 8,815, 9,616, 8,907 |
+| JSON gets a second | 37,625, 43,877, 40,397 | 12,617, 15,127, 14,113 |
+| Delay, aggregated at rate 3: read p50 / p99 | 4.4 / 8.0, 4.4 / 7.7, 4.4 / 7.8 | 18.7 / 23.6, 18.3 / 21.9, 18.4 / 21.6 |
+| Its writes | 8.0 / 9.6, 8.0 / 9.4, 8.1 / 9.9 | 9.7 / 15.0, 9.5 / 13.4, 9.5 / 13.2 |
+| Delay, deployed: read p50 / p99 | 7.5 / 8.6, 7.4 / 8.4, 7.4 / 8.6 | |
+
+| Deployed `fleet` of 0.5 at scale 0.1, 60 s | Runs |
+|---|---|
+| Read p50 / p99 | 2.2 / 23.6, 2.0 / 24.8, 2.0 / 16.1 |
+| Write p50 / p99 | 3.4 / 31.5, 3.2 / 27.0, 3.1 / 18.9 |
+| µs per request in the replicas | 97, 101, 102 |
+| In a rack proxy | 68, 69, 69 |
+| In a host proxy | 188, 188, 184 |
+| Steal | 0.28, 0.03, 0.02 |
+
+So steal does not explain this miss.
+
+## Part 2: locks and queues
+
+Three replicas have four cores each. A run lasts 3 s, after 2 s of warm-up. Steal was at most 0.07 where a row gives none.
+
+| `locks-direct`, with `WAITER_COUNTS="100 10000"` | Runs | Steal |
+|---|---|---|
+| Handovers/s, 100 waiters: package | 780, 818, 968 | |
+| `concurrency.Mutex` | 370, 468, 510 | |
+| 10,000 waiters: package | 711, 726, 806 | |
+| `concurrency.Mutex` | 277, 298, 315 | |
+| 30,000 waiters: package; seconds to join; bytes per waiter | 685, 698, 739; 0.90, 0.85, 0.89; 958, 955, 960 | |
+| 60,000 waiters | 440, 617, 613; 1.84, 1.65, 1.78; 957, 915, 939 | |
+| 30,000 lean waiters that do not queue again, at 1.00 entries per grant | 1,125, 1,146, 1,131; 0.32, 0.27, 0.34; 975, 986, 970 | |
+| Python, 10 waiters, 5 s, no TLS | 369, 426, 405 | |
+| 8,000 locks: grants/s; handover p99; µs per grant | 77,732, 77,506, 77,028; 6.2, 14, 11.5; 89, 96, 96 | 0.01, 0.02, 0.40 |
+| Leases of 200 clients with 8,000 locks | 200, 200, 200 | |
+| Semaphore, grants/s | 487, 484, 489 | |
+| `LockAny` p99, 10 waiters | 10, 17.7, 11.8 | |
+| 10,000 waiters | 46.6, 56.3, 27.4 | 0.02, 0.03, 0.22 |
+| 60,000 workers: jobs/s; claim p99; requests per job | 50,194, 50,222, 50,066; 19.8, 29.7, 39.7; 2.58 | 0.02, 0.07, 2.09 |
+| 1,000,000 items: jobs/s; requests per job | 52,017, 63,582, 52,352; 2.0 | 0.01, 0.01, 0.69 |
+| Counter, additions/s | 457,608, 460,584, 461,885 | |
+| Puts of 16 B a second | 437,135, 456,926, 418,799 | |
+| Barrier: median generation; slowest | 289, 274, 330; 365, 356, 428 | |
+
+A grant of one lock took 0.98 to 1.0 events in every run. With holders that queue again and all renewals, the package had 1.7 log entries per grant at 100 waiters, and 7.6 to 9.7 at 60,000.
+
+| `locks-deployed`, three rack proxies, with `WAITER_COUNTS=1000 LOCK_GROUPS=handover,many,queue,barrier` | Runs | Steal |
+|---|---|---|
+| Handovers/s, 1,000 waiters: package | 642, 691, 667 | |
+| `concurrency.Mutex` | 221, 214, 208 | |
+| 8,000 locks: grants/s; handover p99; replicas' µs per grant | 74,338, 72,343, 71,663; 25.1, 34.6, 30.3; 66, 64, 65 | 0.18, 0.14, 1.10 |
+| 60,000 workers: jobs/s; claim p99; requests per job | 50,282, 50,347, 49,581; 20.7, **2,474**, 30.6; 2.58, 2.8, 2.6 | 0.34, 0.16, 1.97 |
+| 1,000,000 items: jobs/s | 48,668, 65,208, 49,607 | 0.28, 0.05, 0.20 |
+| Barrier: median generation; slowest | 322, 276, 362; 365, 315, 401 | |
+
+The second run with 60,000 workers had **113,033 refusals**. Its cause was not traced.
