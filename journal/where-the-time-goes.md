@@ -102,3 +102,41 @@ All are single runs of `43f82a6f` on unselected machines, of 20 to 40 s.
 
 **Questions.** Do [the pause of events during a confirmation](calls-behind-events.md) and [the earlier start of a rack proxy's calls](rack-proxy-stages.md) remove the product's part above at full size?
 What are the release's figures on machines that were not selected? The cluster is again five replicas and 30 load machines.
+
+The build is `81b5c8d6`, and the commands are those above. Each column is one run. The hosts were busier again, and the leader's machine lost 1.6 to 2.3 cores during both `fleet` runs.
+
+| | Deployed `fleet`, 120 s | Aggregated, rate 10, 120 s | `broadcast`, 30 s | `endurance`, 30 min |
+|---|---|---|---|---|
+| Limit, with a barrier | 18.2 / 77 | 12.2 / 55 | 16.3 / 105 | 15.3 / 55 |
+| The objective's p99 for it | 38 | 48 | 250 | 250 in each second |
+| Read; a delivery in `broadcast` | 22 / 504 | 35 / 377 | 6,095 / 29,884 | 21 / 279 |
+| Write | 32 / 582 | 40 / 498 | 651 / 5,112 | 28 / 340 |
+| Refused, failed or dropped | 0.2% | 2.6% | 3.0% | 0.3% |
+| p99 of the median machine; at 90%; the last | 86; 418; 2,687 | 303; 492; 643 | 14,156; 31,326; 32,113 | 151; 338; 762 |
+| Replicas, %: computing; kernel; idle; withheld | 8; 20; 57; 15 | 22; 18; 41; 18 | 8; 14; 65; 12 | 19; 23; 39; 19 |
+| Load machines, likewise | 21; 32; 30; 17 | 33; 28; 29; 10 | 29; 41; 15; 15 | 23; 23; 39; 16 |
+| Replicas' disks busy, % | 40 | 52 | 40 | 48 |
+| Cores of 8 that the last machine lost | 4.4 | 3.2 | 5.1 | 3.9 |
+
+**The proxies alone.** Those of `c64b2df4` and the new ones alternated before the same replicas, twice each.
+
+| | `c64b2df4` | New |
+|---|---|---|
+| `broadcast` on 60 load machines: write p99 | 3,080; 3,064 | 1,212; 1,122 |
+| Delivery p99 of the median machine | 2,572; 2,589 | 791; 729 |
+| Of all deliveries | 14,025; 11,141 | 13,959; 10,551 |
+| Rate 10 for 20 s: read | 23 / 362; 29 / 446 | 20 / 504; 40 / 330 |
+| Refusals, in millions | 4.4; 3.3 | 2.4; 2.3 |
+
+- **A starved machine now delays the others' deliveries by a third as much.** Its own watchers lag as before, and they set the overall p99.
+- **On 30 machines, which `broadcast` saturates, the result is worse than the first table's:** a median of 6.1 s against 3.2, and 7,060 watches were cut off.
+  These machines lost three times as much CPU time, and the pause of events costs a saturated host a quarter of its deliveries. The two causes were not separated.
+- **The rack proxy's gain at rate 10 does not show here.** Runs of one build differ by more than the builds do.
+- **`endurance` ([plot](endurance-0.5.svg)) lost no lease and no lock,** although two load machines lost about four cores on average; the worst had lost five in the earlier run. All seven faults took effect.
+  It had 1,600 bad seconds, 150 of them before the first fault. The best load machine had 93 of its own, the median one 137, and the last 1,537.
+  The last one's watches fell over 25 s behind, and 357,413 were cut off with an error; all other machines had 16.
+  The destroyed replica was verified after 17 s, with a snapshot of 2.9 GiB, and the backup took 93 s.
+  The leader changed once without a fault.
+- **`herd`:** all 60,000 had their list after 22.5 s, and half after 5.0 s, with 33,908 timeouts. 113 calls ended with a stream reset.
+
+What stands in the way is still the machines: the bare path's p99 exceeds the objective of both `fleet` rows. Below that, a host proxy's cost per delivery limits `broadcast`.
