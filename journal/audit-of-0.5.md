@@ -38,58 +38,58 @@ Two faulty builds were also run. One without the read barrier of `Range` failed 
 
 ## Results
 
-| | First run | Second run |
-|---|---|---|
-| Commit | `c64b2df4` | `00557de5` |
-| Minutes under load | 31 | 30 |
-| Calls | 2,036,808 | 1,925,512 |
-| Faults, with 21 steps of the upgrade | 355 | 340 |
-| Writes with an unknown outcome | 3,661 | 2,750 |
-| Locks and jobs that were held | 123,143 | 117,195 |
-| Suspensions, and those that resumed | 91, 73 | 67, 50 |
-| Dead letters | 1,868 | 1,715 |
+| | First run | Second run | Release |
+|---|---|---|---|
+| Commit | `c64b2df4` | `00557de5` | `857fb813` |
+| Minutes under load | 31 | 30 | 31 |
+| Calls | 2,036,808 | 1,925,512 | 2,701,240 |
+| Faults, with 21 steps of the upgrade | 355 | 340 | 367 |
+| Writes with an unknown outcome | 3,661 | 2,750 | 2,200 |
+| Locks and jobs that were held | 123,143 | 117,195 | 178,393 |
+| Suspensions, and those that resumed | 91, 73 | 67, 50 | 76, 65 |
+| Dead letters | 1,868 | 1,715 | 2,145 |
 
 Each check found no violation, and detected its corruption. The numbers are the cases that it examined. An *outage* is a fault that the manual lets a worker notice: the loss of a majority, packet loss, or a failure of a worker's host proxy, network or process.
 
-| Promise | First run | Second run |
-|---|---|---|
-| Revisions are unique and consecutive | 1,492,819 | 1,405,838 |
-| Acknowledged writes survive | 671,103 | 636,163 |
-| A write is executed at most once, whole, and never after a refusal | 673,775 | 639,691 |
-| Writes and compares are linearizable | 671,403 | 637,615 |
-| Reads are linearizable | 895,548 | 850,126 |
-| A minority answers no read or write | 2,685 | 2,548 |
-| Watches deliver every event once, in order, in whole revisions | 7,839,795 | 8,232,783 |
-| No watch stays 25 s behind without an error | 498 | 500 |
-| A cache is exact, and current when it says so | 11,993 | 11,295 |
-| Leases expire, never early, and in one revision | 4,849 | 4,743 |
-| Locks of all forms exclude each other (shared, group, try, transfer) | 59,661 | 52,361 |
-| A semaphore stays within its capacity | 11,739 | 11,427 |
-| LockAny gives a name to one holder | 9,504 | 9,372 |
-| An election has one leader | 6,749 | 11,091 |
-| No suspended or broken holder works beside a successor | 939 | 877 |
-| An item has one worker at a time | 42,175 | 39,472 |
-| Tokens grow in the order of arrival, and a transfer keeps them | 131,021 | 124,817 |
-| A fenced write needs the lock at its revision | 80,588 | 77,395 |
-| A group is granted and lost whole | 5,820 | 5,617 |
-| A lock lasts until its release, deadline or process exit | 123,143 | 117,195 |
-| Release at exit takes under 2 s | 34 | 23 |
-| A broken holder stops within one TTL | 286 | 269 |
-| A failed call leaves no lock behind | 48,615 | 45,913 |
-| GetLeader returns the current leader | 17,921 | 28,367 |
-| An item is completed once, or is a dead letter after its attempts | 35,552 | 33,318 |
-| A barrier opens only after all arrivals | 14,483 | 12,050 |
-| A counter adds once and returns the sum | 85,980 | 80,251 |
-| A removed permission ends reads, writes and watches | 945 | 1,947 |
-| Host proxies hide failures of replicas and rack proxies | 233,764 | 218,694 |
-| Live workers keep their locks unless there is an outage | 254 | 217 |
-| Every replica ends with the recorded state | 179,840 | 170,390 |
-| The archive restores the recorded state, without locks | 56,546 | 55,056 |
-| Finalize, verify and restore succeed; lock history has every holder | 27,750 | 26,891 |
-| No process crashes, and the cluster recovers from each fault | 355 | 340 |
+| Promise | First run | Second run | Release |
+|---|---|---|---|
+| Revisions are unique and consecutive | 1,492,819 | 1,405,838 | 2,087,350 |
+| Acknowledged writes survive | 671,103 | 636,163 | 947,843 |
+| A write is executed at most once, whole, and never after a refusal | 673,775 | 639,691 | 933,762 |
+| Writes and compares are linearizable | 671,403 | 637,615 | 931,856 |
+| Reads are linearizable | 895,548 | 850,126 | 1,178,586 |
+| A minority answers no read or write | 2,685 | 2,548 | 2,479 |
+| Watches deliver every event once, in order, in whole revisions | 7,839,795 | 8,232,783 | 11,305,823 |
+| No watch stays 25 s behind without an error | 498 | 500 | 525 |
+| A cache is exact, and current when it says so | 11,993 | 11,295 | 11,683 |
+| Leases expire, never early, and in one revision | 4,849 | 4,743 | 5,091 |
+| Locks of all forms exclude each other (shared, group, try, transfer) | 59,661 | 52,361 | 87,361 |
+| A semaphore stays within its capacity | 11,739 | 11,427 | 19,561 |
+| LockAny gives a name to one holder | 9,504 | 9,372 | 16,062 |
+| An election has one leader | 6,749 | 11,091 | 18,234 |
+| No suspended or broken holder works beside a successor | 939 | 877 | 922 |
+| An item has one worker at a time | 42,175 | 39,472 | 49,073 |
+| Tokens grow in the order of arrival, and a transfer keeps them | 131,021 | 124,817 | 191,410 |
+| A fenced write needs the lock at its revision | 80,588 | 77,395 | 129,015 |
+| A group is granted and lost whole | 5,820 | 5,617 | 9,657 |
+| A lock lasts until its release, deadline or process exit | 123,143 | 117,195 | 178,393 |
+| Release at exit takes under 2 s | 34 | 23 | 38 |
+| A broken holder stops within one TTL | 286 | 269 | 291 |
+| A failed call leaves no lock behind | 48,615 | 45,913 | 70,533 |
+| GetLeader returns the current leader | 17,921 | 28,367 | 32,615 |
+| An item is completed once, or is a dead letter after its attempts | 35,552 | 33,318 | 41,382 |
+| A barrier opens only after all arrivals | 14,483 | 12,050 | 17,560 |
+| A counter adds once and returns the sum | 85,980 | 80,251 | 104,710 |
+| A removed permission ends reads, writes and watches | 945 | 1,947 | 2,085 |
+| Host proxies hide failures of replicas and rack proxies | 233,764 | 218,694 | 351,662 |
+| Live workers keep their locks unless there is an outage | 254 | 217 | 197 |
+| Every replica ends with the recorded state | 179,840 | 170,390 | 210,880 |
+| The archive restores the recorded state, without locks | 56,546 | 55,056 | 66,107 |
+| Finalize, verify and restore succeed; lock history has every holder | 27,750 | 26,891 | 45,588 |
+| No process crashes, and the cluster recovers from each fault | 355 | 340 | 367 |
 
-Only the second run had elections of etcd's client, removed permissions behind a rack proxy, and the packages behind proxies of 0.4.
-Four runs of 3 to 7 minutes found no violation either, the last at `d239966b`. In the first of them, two corruptions were not detected: one changed a lock of another check, and the other found no suitable line. Those were faults of the recorder's self-test.
+The last run has the release's code. The first had no elections of etcd's client, no removed permissions behind a rack proxy, and no packages behind proxies of 0.4.
+Five runs of 3 to 8 minutes found no violation either. In the first of them, two corruptions were not detected: one changed a lock of another check, and the other found no suitable line. Those were faults of the recorder's self-test.
 
 ## Probes
 
