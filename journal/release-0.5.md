@@ -1,7 +1,7 @@
 # Release 0.5 on one machine: every run, and its targets
 
 The programs are those of `81b5c8d6`, which later commits change only in comments. 0.4 is `1a5c2a9d`, and etcd is 3.7.4. All use the new generator.
-[release-figures.sh](experiments/release-figures.sh) has the commands, under the group names given here. Each of the three parts ran on a fresh AMD EPYC VM with 32 vCPUs and one disk, which ran nothing else.
+[release-figures.sh](experiments/release-figures.sh) has the commands, under the group names given here. The runs used four fresh AMD EPYC VMs in turn, each with 32 vCPUs and one disk, which ran nothing else.
 
 Cells list the runs in order, and none is omitted. Latencies are in ms. *Steal* is the mean number of cores that the hypervisor withheld. No answer failed a check, and no request failed unless a row says so.
 
@@ -37,13 +37,29 @@ Cells list the runs in order, and none is omitted. Latencies are in ms. *Steal* 
 | A counter at half of the put rate | **Met** directly: 101-110%. Not measured through proxies |
 | A barrier of 100,000 in 0.3 s | Missed: the median is 274-330 ms directly, and 276-362 deployed |
 | 200 leases for 8,000 partitions | **Met** directly |
-| Single operations at 3 times etcd | **Met** for gets, puts, transactions and direct renewals: at least 4.4 times. The other workloads were not measured |
+| Single operations at 3 times etcd | **Met** for gets, puts, transactions and direct renewals: over 4 times. The other workloads were not measured |
 | None slower than 0.4 | Missed for gets through a rack proxy: a median of 261,000 against 291,000. Direct renewals have 516,000 against 531,000, and one run of direct puts had 186,000 against 239,000. `0f4185e` was not measured |
 | 830,000 small conditional writes/s | **Met**: 847,000-1,046,000 |
 | 5 GiB with 2 GB of keys | **Met**: at most 4.2 GiB at the end of a run |
-| Recovery and failures | Not measured yet |
-
-The targets on separate machines and `endurance` are not part of these runs.
+| Restart within 1.5 times a plain read | Missed with 2 GB: 2.3-3.0 times. Not measured with 10 GB |
+| Rebuild in 6 s, or 15 s under load | **Met** with 2 GB: 1.8-2.3 and 2.7-3.4 s. Not measured with 10 GB |
+| Backup at 700 MB/s | Missed in two runs: 473-1,068 |
+| A lost site loses at most 2 s of writes | **Met** in one run: 0.76 s |
+| A killed holder's successor starts in 100 ms | **Met**: 38-41 |
+| A frozen leader under the packages: no failure, gap 300 | **Met** for calls and watches: at most 265. A renewal is delayed by 1,000 in Go, and by 305-313 in Python |
+| p90 of the gap in writes: shutdown 50, kill 100, freeze 300 | **Met**: 9.5, 29 and 203, of ten trials |
+| Cut off: 300 | Missed: 311 |
+| 6,000 lists in 12 s | **Met** in one run of each topology: 6.4 s |
+| 600,000 direct workers, a replica dies: watches in 3 s, no lease endangered | Missed in one run: 28 s, and 211,721 leases lost |
+| All restart: normal after 5 s | Missed in one run: not normal after 13 s, and 92,130 leases lost |
+| No lease lost at 3 and 10 times the capacity | Not measured at those factors. None was lost in single runs at 1.4 times the goodput directly, and at 2.1 and 7.1 times behind proxies |
+| A third of a million leases due at once | Not measured |
+| 10 GB in 20 GiB; 3,000 password sessions through a restart; 60 s without a quorum | Not measured |
+| No failed request behind proxies under faults; 16 KiB per idle connection; stalled watchers | Not measured |
+| [Separate machines](where-the-time-goes.md#release-05): the deployed fleet, and rate 10, inside the objective | Missed: reads 22 / 504 and 35 / 377 |
+| `broadcast`: p99 250 | Missed: 10,551-13,959 on 60 load machines |
+| `endurance`: 5 bad seconds | Missed: 1,600. No lease was lost |
+| 60,000 lists through proxies in 15 s | Missed: 22.5 s |
 
 ## Part 1: throughput and latency
 
@@ -146,3 +162,37 @@ A grant of one lock took 0.98 to 1.0 events in every run. With holders that queu
 | Barrier: median generation; slowest | 322, 276, 362; 365, 315, 401 | |
 
 The second run with 60,000 workers had **113,033 refusals**. Its cause was not traced.
+
+## Part 3: recovery and failures
+
+Time allowed three runs only of the first two groups. Their third runs, the cut-off and `overload` were on the fourth VM.
+
+| Group | Row | Runs | Steal |
+|---|---|---|---|
+| `recovery`: 2.1 GB of snapshot, three replicas, no TLS | Restart, s; plain read | 2.67, 2.48, 2.10; 0.97, 0.84, 0.90 | 0.25, 0, 0.01 |
+| | Rebuild, s: idle; under load | 2.34, 2.08, 1.83; 3.37, 2.71, 3.05 | |
+| | Backup, MB/s | 473, 609, 1,068 | |
+| `frozen-leader`: no call failed | Longest gap of any call or watch: Go; Python | 260, 249, 252; 265, 257, 260 | 0.73, 0.02, 0.01 |
+| | Delay of a renewal: Go; Python | 1,002, 999, 1,000; 310, 305, 313 | |
+| `successor` | From the kill to the successor's command | 39, 38, 41, 40 | 0.01 |
+| `failover` with `TRIAL_COUNT=10`: no lease was lost | Shutdown, sorted | 6.4, 6.9, 8, 8, 8.5, 8.7, 9.1, 9.3, 9.5, 11.3 | 0.02 |
+| | Kill | 14.4, 15.3, 18.3, 20.4, 20.8, 20.9, 21.6, 22.9, 28.9, 30.7 | 0.02 |
+| | Freeze | 174, 178, 181, 184, 198, 201, 202, 203, 203, 209 | 0.02 |
+| | Cut off | 176, 198, 219, 233, 246, 254, 288, 296, 311, 320 | 0.08 |
+| `site-loss` | Writes lost; until the standby served | 0.76 s; 6.8 s | 0 |
+| `herd`: all 6,000 got their list | Direct | The last after 6.4 s; 1,453 refusals | 0.1 |
+| | Deployed | The last after 6.4 s; 725 timeouts | 1.0 |
+| `overload`: 9,000 requests/s for 20 s, at servers with a CPU limit; no lease was lost | Goodput: direct; replicas behind proxies; a rack proxy | 6,482; 4,253; 1,259 | 0.01 |
+
+The direct clients of the fault suite's background load get errors when their replica fails: 10,000 in the ten cut-offs.
+
+| 600,000 direct workers, one run each | Leases; locks lost | Renewals, p99 / max, s | Watches resume, p50 / max, s | Refused; errors; dropped | Reconnections | Steal |
+|---|---|---|---|---|---|---|
+| `storm-one` | 211,721; 1,911 | 15.3 / 26.0 | 6.6 / 27.8 | 297,980; 146,813; 465,580 | 64,883 | 0.18 |
+| `storm-all` | 92,130; 1,135 | 12.6 / 18.9 | 10.0 / 19.0 | 97,340; 88,595; 445,671 | 64,425 | 0.05 |
+
+Before the replica's death the read p99 was already 260 to 550 ms. After the restart of all, writes resumed within 5.7 s, but the first replica's `/readyz` succeeded only after 16 s.
+Neither run recovered within its 20 s. [Earlier runs](reconnect-storms.md) of a death also collapsed in some cases and lost nothing in others.
+
+**Attempts without a figure.** The first two runs of the cut-off failed, because those VMs lacked `nft`; only the second one's message was kept. It passed once nftables was installed.
+A mass expiry beside a million workers did not start, because `fleet` accepts a scale of at most 12.5. `large-recovery` did not run.

@@ -2,7 +2,7 @@
 # Usage, as root on 32 cores and in the repository's root: release-figures.sh build | GROUP...
 # Makes one run of each group of journal/release-0.5.md. `build` comes first, and PREVIOUS names release 0.4's quorate.
 # The groups are fleet, previous-fleet, operations, proxies, rates, locks-direct, locks-deployed, recovery, large-recovery,
-# failover, frozen-leader, successor, site-loss, herd, storm-one, storm-all, overload and expiry.
+# failover, frozen-leader, successor, site-loss, herd, storm-one, storm-all and overload. failover needs nftables.
 # Each step ends with its duration, and the mean number of cores that the hypervisor withheld.
 set -u
 experiments=journal/experiments
@@ -117,7 +117,6 @@ for group; do
 		(cd test/overload && run_step 150 ../../bin/overload.test -test.v -test.run '^TestBurst(AtRackProxy|AtReplicasBehindProxies|OfDirectClients)LosesNoLease$') |
 			grep -oE '^(--- (PASS|FAIL|SKIP)|=== NAME).*|^ *burst .*|leases_lost [0-9]+,|\[[0-9]+s st.*' | tr -s ' '
 		;;
-	expiry) run_local expiryMillion new=$current ;;
 	*)
 		echo "group is $group, expected one that the head of $0 names" >&2
 		exit 1

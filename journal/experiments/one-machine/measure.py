@@ -56,10 +56,6 @@ GROUPS = {
     "smallRackEtcd": ("--topology aggregated", SUSTAINED, {"get": f"get {SMALL}", "put": f"put {SMALL}", "txn16": f"txn --value-size 16 {SMALL}"}),
     "herdDirect": (f"--topology direct {HERD}", "", {"herd": "herd --duration 13s"}),
     "herdDeployed": (f"--topology deployed --proxy-cores 10-15 {HERD}", "", {"herd": "herd --duration 13s"}),
-    # A million workers with a TTL of 10 s, and 333,000 further leases that fall due together.
-    "expiryMillion": (DIRECT, "--client batch --scale 16.67 --rate 0.1 --ttl 1s --read-factor 0.1 --data-scale 0.01", {
-        "expiry": "fleet --scenario mass-expiry --scenario-delay 1s --duration 14s --warmup 1s",
-    }),
     "direct": (DIRECT, SHORT, OPERATIONS),
     "rack": (RACK, SHORT + " --connections 12", OPERATIONS),
     # Behind etcd's proxy, renewals fail with auth.
