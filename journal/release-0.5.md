@@ -196,3 +196,13 @@ Neither run recovered within its 20 s. [Earlier runs](reconnect-storms.md) of a 
 
 **Attempts without a figure.** The first two runs of the cut-off failed, because those VMs lacked `nft`; only the second one's message was kept. It passed once nftables was installed.
 A mass expiry beside a million workers did not start, because `fleet` accepts a scale of at most 12.5. `large-recovery` did not run.
+
+## Two further checks
+
+**Gets through a rack proxy** did not become slower with the last changes. In six alternating runs each, `c64b2df4` served 222,000 to 296,000 a second and the release 224,000 to 281,000.
+
+**The semaphore on two cores.** A trial with the generator, its 1,050 package clients and all three replicas on two shared cores once failed the check `orphaned_lock`, while renewals timed out.
+That check reports a free slot beside waiters, or a remaining key, after 15 s. Which of the two it was is not recorded.
+Of 30 repetitions, 15 finished without a violation and 15 stalled until they were stopped after about 70 s. The profile of one stalled run was led by the cryptography of TLS handshakes, in the clients and in the replicas.
+`TestKnownIssueFailoverHandshakesOnSaturatedReplicasEndLocks` shows such a stall with a CPU quota: all 1,000 locks ended in three runs of three. None ended with 600 clients, or if the spare connections were open before the quota began.
+A stall of 15 s would explain the failed check, but that is not proven.

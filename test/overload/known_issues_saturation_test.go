@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -93,4 +94,35 @@ func TestKnownIssueStarvedRackProxyEndsDirectSessions(t *testing.T) {
 	rackProxy.LimitCPU(quotaCores)
 	t.Logf("%.0f of %d calls/s succeed", offerCalls(t.Context(), callRate, 30*time.Second, clients.sendSmallCall), callRate)
 	clients.requireLiveSessions(t)
+}
+
+// The replicas have the CPU time for the renewals, but not also for the handshakes of the package's spare connections.
+// Those delay the probes, and late probes cause further handshakes. See journal/release-0.5.md.
+func TestKnownIssueFailoverHandshakesOnSaturatedReplicasEndLocks(t *testing.T) {
+	testutil.ExpectFailure(t)
+	skipWithoutRoot(t)
+	const clientCount, ttl, quotaCores = 1000, 10 * time.Second, 0.03
+	quotaScale := measureQuotaScale(t, 1)
+	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
+	config := client.Config{Endpoints: c.GetEndpoints(), TLS: c.BuildTLSConfig("root"), TTL: ttl}
+	var locks []*client.Lock
+	for index := range clientCount {
+		store := testutil.RequireResult(client.New(config))(t)
+		t.Cleanup(func() { store.Close() })
+		locks = append(locks, testutil.RequireResult(store.Lock(t.Context(), fmt.Sprint("jobs/", index)))(t))
+	}
+	// No lock ends if the clients have opened their spare connections before this.
+	for _, replica := range c.Replicas {
+		replica.LimitCPU(quotaCores * quotaScale)
+	}
+	time.Sleep(3 * ttl)
+	lostCount := 0
+	for _, lock := range locks {
+		if lock.Context().Err() != nil {
+			lostCount++
+		}
+	}
+	if lostCount > 0 {
+		t.Errorf("%d of %d locks have ended, expected none", lostCount, clientCount)
+	}
 }
