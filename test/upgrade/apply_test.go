@@ -23,7 +23,7 @@ import (
 )
 
 // releasedVersion is the newest cluster version that has been released. Its digests never change.
-const releasedVersion = fsm.VersionContenders
+const releasedVersion = fsm.VersionCoordination
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")
 

@@ -26,8 +26,10 @@ const (
 	VersionContenders Version = 4
 	// VersionCoordination grants locks in apply, and adds lease epochs, unrenewable leases and the rules of a restore.
 	VersionCoordination Version = 5
+	// VersionTenures fences each holder of a transferred lock separately, and bounds the memory that apply allocates.
+	VersionTenures Version = 6
 	// NewestVersion is the highest version that this release supports, and that of a new cluster.
-	NewestVersion = VersionCoordination
+	NewestVersion = VersionTenures
 )
 
 // GetVersion returns the cluster version at the applied index. Any goroutine may call it.
