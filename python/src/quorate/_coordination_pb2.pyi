@@ -112,16 +112,18 @@ class AddResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[ResponseHeader, _Mapping]] = ..., value: _Optional[int] = ...) -> None: ...
 
 class ArriveRequest(_message.Message):
-    __slots__ = ["generation", "name", "participant", "participant_count"]
+    __slots__ = ["generation", "name", "participant", "participant_count", "since_revision"]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PARTICIPANT_COUNT_FIELD_NUMBER: _ClassVar[int]
     PARTICIPANT_FIELD_NUMBER: _ClassVar[int]
+    SINCE_REVISION_FIELD_NUMBER: _ClassVar[int]
     generation: int
     name: bytes
     participant: bytes
     participant_count: int
-    def __init__(self, name: _Optional[bytes] = ..., generation: _Optional[int] = ..., participant: _Optional[bytes] = ..., participant_count: _Optional[int] = ...) -> None: ...
+    since_revision: int
+    def __init__(self, name: _Optional[bytes] = ..., generation: _Optional[int] = ..., participant: _Optional[bytes] = ..., participant_count: _Optional[int] = ..., since_revision: _Optional[int] = ...) -> None: ...
 
 class ArriveResponse(_message.Message):
     __slots__ = ["arrived_count", "header", "is_open"]
@@ -252,6 +254,7 @@ class Failure(_message.Message):
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    REASON_BARRIER_CHANGED: Failure.Reason
     REASON_CONTENDER_LOST: Failure.Reason
     REASON_DEFINITION_MISMATCH: Failure.Reason
     REASON_FENCE_FAILED: Failure.Reason
@@ -279,12 +282,14 @@ class Failure(_message.Message):
     def __init__(self, reason: _Optional[_Union[Failure.Reason, str]] = ..., epoch: _Optional[int] = ..., retry_delay_milliseconds: _Optional[int] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ["key", "token"]
+    __slots__ = ["key", "max_mod_revision", "token"]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    MAX_MOD_REVISION_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     key: bytes
+    max_mod_revision: int
     token: int
-    def __init__(self, key: _Optional[bytes] = ..., token: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., token: _Optional[int] = ..., max_mod_revision: _Optional[int] = ...) -> None: ...
 
 class Item(_message.Message):
     __slots__ = ["id", "priority", "value"]
@@ -553,14 +558,16 @@ class WaitRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., token: _Optional[int] = ...) -> None: ...
 
 class WaitResponse(_message.Message):
-    __slots__ = ["header", "holder", "job"]
+    __slots__ = ["header", "holder", "job", "mod_revision"]
     HEADER_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     JOB_FIELD_NUMBER: _ClassVar[int]
+    MOD_REVISION_FIELD_NUMBER: _ClassVar[int]
     header: ResponseHeader
     holder: Contender
     job: Job
-    def __init__(self, header: _Optional[_Union[ResponseHeader, _Mapping]] = ..., job: _Optional[_Union[Job, _Mapping]] = ..., holder: _Optional[_Union[Contender, _Mapping]] = ...) -> None: ...
+    mod_revision: int
+    def __init__(self, header: _Optional[_Union[ResponseHeader, _Mapping]] = ..., job: _Optional[_Union[Job, _Mapping]] = ..., holder: _Optional[_Union[Contender, _Mapping]] = ..., mod_revision: _Optional[int] = ...) -> None: ...
 
 class ContenderState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
