@@ -42,6 +42,22 @@ func NewReader(message []byte) Reader {
 	return Reader{remaining: message}
 }
 
+// MaxGeneratedFieldCount is far above the fields and list elements of any valid request that generated code decodes.
+const MaxGeneratedFieldCount = 4096
+
+// CheckFieldCount must precede a generated decoder, which allocates for each element of a client's list.
+// It counts no nested fields.
+func CheckFieldCount(request []byte) error {
+	fieldCount := 0
+	for reader := NewReader(request); reader.Next(); {
+		if fieldCount++; fieldCount > MaxGeneratedFieldCount {
+			return status.Errorf(codes.InvalidArgument,
+				"quorate: the request has over %d fields and list elements", MaxGeneratedFieldCount)
+		}
+	}
+	return nil
+}
+
 // Next advances to the next field. It returns false at the end and on malformed input.
 func (r *Reader) Next() bool {
 	data := r.remaining

@@ -1,15 +1,21 @@
 package proxy
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
+	cpb "quorate/api/coordinationpb"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -60,6 +66,55 @@ func TestJSONResponsesOfAllSizesFitMinimumMemoryLimit(t *testing.T) {
 				if valueCount := strings.Count(document, `"value"`); valueCount != keyCount {
 					t.Errorf("POST %s %s returned %d values, expected %d: %.200s", url, call.body, valueCount, keyCount, document)
 				}
+			}
+		}
+	}
+}
+
+func TestLargeJobAndListingArriveAsJSON(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	ctx, client := newContext(t), c.NewClient()
+	for index, endpoint := range []*cluster.Endpoint{&c.Replicas[0].Endpoint, c.StartProxy()} {
+		coordination := cpb.NewCoordinationClient(jsonConn{endpoint: endpoint})
+		for _, valueBytes := range []int{40 << 10, 300 << 10} {
+			name := fmt.Appendf(nil, "queue-%d-%d", index, valueBytes)
+			item := &cpb.Item{Id: []byte("item"), Value: bytes.Repeat([]byte{'v'}, valueBytes), Priority: -2}
+			leaseID := int64(testutil.RequireResult(client.Grant(ctx, 600))(t).ID)
+			testutil.RequireResult(coordination.Submit(ctx, &cpb.SubmitRequest{Name: name, Items: []*cpb.Item{item}}))(t)
+			job := testutil.RequireResult(coordination.Claim(ctx, &cpb.ClaimRequest{Name: name, Lease: leaseID}))(t).Job
+			if job.GetAttempt() != 1 || !proto.Equal(job.GetItem(), item) {
+				t.Errorf("%s sent attempt %d with %d bytes, expected 1 with %d",
+					endpoint.ClientAddress, job.GetAttempt(), len(job.GetItem().GetValue()), valueBytes)
+			}
+
+			name = append(name, "-lock"...)
+			group := &cpb.AcquireAllRequest{Resources: []*cpb.Resource{{Name: name}}, Lease: leaseID, Value: item.Value}
+			testutil.RequireResult(coordination.AcquireAll(ctx, group))(t)
+			listing := testutil.RequireResult(coordination.ListContenders(ctx, &cpb.ListContendersRequest{Name: name}))(t)
+			if len(listing.Contenders) != 1 || listing.Contenders[0].GroupSize != 1 {
+				t.Errorf("%s listed %.200v, expected one group of size 1", endpoint.ClientAddress, fmt.Sprint(listing))
+			}
+		}
+	}
+}
+
+func TestLongListsAreRefusedBeforeDecoding(t *testing.T) {
+	t.Parallel()
+	const elementCount = 300_000
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	ctx := newContext(t)
+	for _, endpoint := range []*cluster.Endpoint{&c.Replicas[0].Endpoint, c.StartProxy()} {
+		coordination := cpb.NewCoordinationClient(endpoint.NewClient().ActiveConnection())
+		names := []byte(`{"lease":1,"names":[""` + strings.Repeat(`,""`, elementCount) + `]}`)
+		jsonErr := jsonConn{endpoint: endpoint}.postDocument(ctx, "acquire_any", names, &cpb.AcquireAnyResponse{})
+		resources := slices.Repeat([]*cpb.Resource{{}}, elementCount)
+		_, groupErr := coordination.AcquireAll(ctx, &cpb.AcquireAllRequest{Lease: 1, Resources: resources})
+		processes := slices.Repeat([]*cpb.Process{{}}, elementCount)
+		_, bindingErr := coordination.BindLease(ctx, &cpb.BindLeaseRequest{Lease: 1, Processes: processes})
+		for _, err := range []error{jsonErr, groupErr, bindingErr} {
+			if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "fields and list elements") {
+				t.Errorf("%s returned %v, expected a refusal of the element count", endpoint.ClientAddress, err)
 			}
 		}
 	}

@@ -11,7 +11,8 @@
 //   - Streams: Each message is one HTTP chunk, except large ones under memory pressure. There is no WebSocket form.
 //   - Identity: The Authorization header, or else the common name of the client certificate.
 //   - Browsers: Requests from other origins are refused. There is no CORS setting.
-//   - Size: A request body is at most 8 MiB and 65,536 objects. In a chunked stream these limits apply to each request.
+//   - Size: A request body is at most 8 MiB, 65,536 objects, and 262,144 fields and list elements. In a chunked
+//     stream these limits apply to each request.
 //   - A renewal that a server cannot serve: Over HTTP/1.1 the connection closes without a response, instead of HTTP
 //     503, so that Patroni tries another endpoint. /readyz gives the reason.
 //   - End of a watch: The response ends once the request body has ended and its last watch is canceled.

@@ -24,6 +24,9 @@ const minRoundedNumber = 1e6
 // maxObjectCount is twice what the largest transaction needs, whose operations have two objects each.
 const maxObjectCount = 4 * wire.MaxTxnOperations * wire.MaxTxnOperations
 
+// maxCommaCount bounds the elements of lists. The largest transaction has fewer than 16 fields per operation.
+const maxCommaCount = 4 * maxObjectCount
+
 var (
 	marshaler = &exactMarshaler{runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
@@ -72,13 +75,19 @@ func (*exactMarshaler) decodeStrictly(document []byte, request proto.Message) er
 	return protojson.Unmarshal(document, request)
 }
 
-// countObjects refuses a text with more objects than any valid request has. protojson would build them all before any limit is checked.
+// countObjects refuses a text with more objects or list elements than any valid request has. protojson would build
+// them all before any limit is checked. In objectCount, two fields or elements count as one object.
 func countObjects(text []byte) (objectCount int, err error) {
 	// Keys and values are base64, so a brace in a string is rare, and may count.
 	if objectCount = bytes.Count(text, []byte{'{'}); objectCount > maxObjectCount {
 		return 0, status.Errorf(codes.InvalidArgument, "%s: the JSON text has %d objects, expected at most %d", rpctypes.ErrTooManyOps, objectCount, maxObjectCount)
 	}
-	return objectCount, nil
+	commaCount := bytes.Count(text, []byte{','})
+	if commaCount > maxCommaCount {
+		return 0, status.Errorf(codes.InvalidArgument,
+			"quorate: the JSON text has %d fields and list elements, expected at most %d", commaCount, maxCommaCount)
+	}
+	return objectCount + commaCount/2, nil
 }
 
 // checkExactNumbers refuses a revision or an ID whose notation omits its last digits, as in 1.7994001910711e+15.

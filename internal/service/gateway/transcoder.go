@@ -4,17 +4,18 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"io"
 	"strconv"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // transcoder converts gRPC messages that arrive in parts to the JSON of marshaler, without holding a whole message.
-// It requires what this program's encoders guarantee: each list is in one piece, and a second occurrence of any other field, such as a header behind a proxy, adds nothing.
+// It requires what this program's encoders guarantee: each list is in one piece and not empty, and a second occurrence of any other field, such as a header behind a proxy, adds nothing.
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
@@ -25,7 +26,7 @@ type transcoder struct {
 	offset int
 	// responseEndOffset and base64EndOffset are the ends of the latest response and of its latest long bytes field.
 	responseEndOffset, base64EndOffset int
-	// err is the first error of receivePart. Reads return zeros afterwards.
+	// err is the first error of receivePart or of a conversion. Reads return zeros afterwards.
 	err     error
 	scratch []byte
 }
@@ -115,6 +116,10 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 		switch {
 		case t.err != nil:
 			return
+		case wireType != protowire.VarintType && wireType != protowire.BytesType:
+			t.err = status.Errorf(codes.Internal,
+				"quorate: convert field %d of %s to JSON: wire type %d is not supported", number, descriptor.FullName(), wireType)
+			return
 		case field == nil || !field.IsList() && (writtenFieldMask&(1<<number) != 0 || value == 0 && !field.HasPresence()):
 			if wireType == protowire.BytesType {
 				t.copyBytes(io.Discard, int(value))
@@ -129,11 +134,24 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 			t.writeText(listEnd, separator, `"`, field.TextName(), `":`)
 			listEnd = ""
 		}
-		t.convertValue(field, value)
+		if field.IsPacked() && wireType == protowire.BytesType {
+			t.convertPackedValues(field, int(value))
+		} else {
+			t.convertValue(field, value)
+		}
 		previous, separator = field, ","
 		writtenFieldMask |= 1 << number
 	}
 	t.writeText(listEnd, "}")
+}
+
+// convertPackedValues writes the elements of a packed list of varints, which has byteCount bytes.
+func (t *transcoder) convertPackedValues(field protoreflect.FieldDescriptor, byteCount int) {
+	separator := ""
+	for endOffset := t.offset + byteCount; t.offset < endOffset && t.err == nil; separator = "," {
+		t.writeText(separator)
+		t.convertValue(field, t.readVarint())
+	}
 }
 
 // convertValue takes the field's varint, which is its value or its length.
@@ -141,9 +159,18 @@ func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint
 	var text string
 	switch field.Kind() {
 	case protoreflect.BoolKind:
-		t.writeText("true")
+		t.writeText(strconv.FormatBool(value != 0))
 	case protoreflect.EnumKind:
-		t.writeText(`"`, string(field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)).Name()), `"`)
+		// An upstream of a later release may send a number without a name.
+		if named := field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)); named != nil {
+			t.writeText(`"`, string(named.Name()), `"`)
+			break
+		}
+		fallthrough
+	case protoreflect.Int32Kind:
+		t.writeScratch(strconv.AppendInt(t.scratch[:0], int64(int32(value)), 10))
+	case protoreflect.Uint32Kind:
+		t.writeScratch(strconv.AppendUint(t.scratch[:0], uint64(uint32(value)), 10))
 	case protoreflect.Int64Kind:
 		t.writeScratch(append(strconv.AppendInt(append(t.scratch[:0], '"'), int64(value), 10), '"'))
 	case protoreflect.Uint64Kind:
@@ -162,7 +189,8 @@ func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint
 		quoted, _ := json.Marshal(text)
 		t.writeText(string(quoted))
 	default:
-		panic(fmt.Sprintf("convert field %s to JSON: kind %v is not supported", field.FullName(), field.Kind()))
+		t.err = status.Errorf(codes.Internal,
+			"quorate: convert field %s to JSON: kind %v is not supported", field.FullName(), field.Kind())
 	}
 	if t.observeField != nil {
 		t.observeField(field, value, text)

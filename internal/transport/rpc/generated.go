@@ -10,8 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/wire"
 )
 
 // generatedStream presents a ServerStream as the blocking grpc.ServerStream of generated code.
@@ -97,6 +99,9 @@ func (g *generatedStream) RecvMsg(message any) error {
 	encoded, err := g.requests.PopMessage(g.ctx)
 	if err == nil {
 		err = g.reserveRequest(len(encoded))
+	}
+	if _, isGenerated := message.(proto.Message); isGenerated && err == nil {
+		err = wire.CheckFieldCount(encoded)
 	}
 	if err != nil {
 		return err
