@@ -20,6 +20,19 @@
 // concurrency.ResumeElection does. A put without a lease makes it permanent. `quorate locks` lists it with `no lease`:
 // delete the key to release the lock.
 //
+// # Transfers and tenures
+//
+// Transfer keeps a contender's token, and writes its key. A holder's tenure is the mod revision that the key has when
+// the holder learns of its grant or transfer, so it grows from each holder to the next. A client that creates its own
+// key gets no grant, and takes the revision of the read that shows it as the holder.
+//
+// A fence on the create revision passes for both holders. So compare the mod revision in a transaction, and set
+// max_mod_revision in a Fence. One key of a group suffices. Proclaim, a mark and a move between the holder's own leases
+// also raise the mod revision: if the key then has the same token and one of those leases, and the holder has begun no
+// transfer to a successor, it repeats the write with the new revision.
+//
+// No failed Lock or Campaign call deletes a key that Proclaim or Transfer has written.
+//
 // # The key NAME
 //
 // A lock does not write the key NAME, so that key can hold the data which the lock protects. It matters only if it has
@@ -197,6 +210,10 @@
 // decimal: watch it from the revision after the response until it exceeds your generation.
 //
 // Generations start at 0 and open in order. A repeated arrival changes nothing, so repeat it after an unknown outcome.
+// Set since_revision, or a late copy counts again after a reset. The generation has passed if NAME/open has exceeded it
+// at any later revision. An opening and a reset both delete the key NAME/arrived/<generation>/, so watch that key's
+// deletion too, and arrive again after a reset.
+//
 // An arrival has no lease, and counts even if its process has died. Arrivals are keys under NAME/arrived/, which the
 // opening deletes. Delete the prefix NAME/ to reset the barrier. A name and a participant have at most 1,024 bytes.
 //

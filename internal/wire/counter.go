@@ -34,6 +34,7 @@ type ArriveRequest struct {
 	Generation       uint64
 	Participant      []byte
 	ParticipantCount int64
+	SinceRevision    int64
 }
 
 // Decode replaces r by message.
@@ -50,6 +51,8 @@ func (r *ArriveRequest) Decode(message []byte) error {
 			r.Participant = reader.Bytes
 		case 4<<3 | VarintType:
 			r.ParticipantCount = int64(reader.Varint)
+		case 5<<3 | VarintType:
+			r.SinceRevision = int64(reader.Varint)
 		}
 	}
 	return reader.GetError()

@@ -21,6 +21,8 @@ type Compare struct {
 	// Value and Number hold the operand. Both are zero unless the operand's field matches Target.
 	Value  []byte
 	Number int64
+	// MaxModRevision is that of a coordinationpb.Fence, and 0 in any other compare.
+	MaxModRevision int64
 	// hasOperandOfOtherTarget means that the request has a nonzero operand in the field of another target.
 	hasOperandOfOtherTarget bool
 }

@@ -203,6 +203,8 @@ func decodeFence(compare *Compare, message []byte) error {
 			compare.Key = reader.Bytes
 		case 2<<3 | VarintType:
 			compare.Number = int64(reader.Varint)
+		case 3<<3 | VarintType:
+			compare.MaxModRevision = int64(reader.Varint)
 		}
 	}
 	if err := reader.GetError(); err != nil || compare.Number > 0 {

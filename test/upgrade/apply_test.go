@@ -25,6 +25,11 @@ import (
 // releasedVersion is the newest cluster version that has been released. Its digests never change.
 const releasedVersion = fsm.VersionCoordination
 
+// version6Scenarios follow coordinationScenarios from cluster version 6.
+var version6Scenarios = []applyScenario{
+	{"tenures", (*logRecorder).applyTenureScenario},
+}
+
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")
 
 // TestApplyMatchesRecordedDigests fails on any change to how the scenarios' entries apply.
@@ -36,6 +41,9 @@ func TestApplyMatchesRecordedDigests(t *testing.T) {
 			scenarios := applyScenarios
 			if version >= fsm.VersionCoordination {
 				scenarios = slices.Concat(applyScenarios, coordinationScenarios)
+			}
+			if version >= fsm.VersionTenures {
+				scenarios = slices.Concat(scenarios, version6Scenarios)
 			}
 			for _, scenario := range scenarios {
 				log := &logRecorder{t: t, machine: fsm.New(), digest: sha256.New(), random: rand.New(rand.NewPCG(1, 2)), recordedRevision: 1}

@@ -131,6 +131,9 @@ func (e *Executor) checkCommand(kind command.Kind, request []byte) (fsm.Write, e
 	if err == nil && (kind == command.KindClaim || kind == command.KindComplete) {
 		addsData = e.node.IsOverQuota() && e.node.Machine.AddsQueueData(write)
 	}
+	if err == nil && kind == command.KindArrive {
+		addsData = e.node.IsOverQuota() && e.node.Machine.AddsBarrierData(write)
+	}
 	if err == nil && addsData {
 		err = e.checkQuota(request)
 	}

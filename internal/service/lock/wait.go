@@ -57,11 +57,11 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 func encodeWaitResponse(w *waiter, header *etcdserverpb.ResponseHeader, holder *coordinationpb.Contender) []byte {
 	// WaitResponse has the same encoding.
 	encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
-	if holder != nil {
-		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, &coordinationpb.WaitResponse{Holder: holder})
-	} else if _, isJob := wire.DecodeJob(w.grantedValue); isJob {
+	if _, isJob := wire.DecodeJob(w.grantedValue); isJob && holder == nil {
 		encoded = wire.AppendBytes(encoded, wire.WaitJobField, w.grantedValue)
 	}
+	response := &coordinationpb.WaitResponse{Holder: holder, ModRevision: w.grantRevision}
+	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, response)
 	return encoded
 }
 

@@ -79,7 +79,7 @@ type waiter struct {
 	// err ends the call.
 	err                  error
 	isGranted, needsRead bool
-	// grantRevision is that of the last event which showed the grant. It may follow header.
+	// grantRevision is the mod revision of the last event or read which showed the grant. It may follow header.
 	grantRevision int64
 	// grantedValue is the value of the granted key, if needsValue is set.
 	grantedValue []byte
@@ -260,6 +260,7 @@ func (w *waiter) recordReadLocked(response *etcdserverpb.RangeResponse, deadline
 		// This read followed the grant, so its age does not matter.
 		w.isGranted = true
 		w.grantedValue = current.Value
+		w.grantRevision = max(w.grantRevision, current.ModRevision)
 		w.confirmationDeadline = math.MaxInt64
 	}
 }

@@ -27,6 +27,15 @@ type barrierKeys struct {
 	// arrival puts the key of tally, followed by the participant. All such keys are below end.
 	arrival wire.PutRequest
 	end     []byte
+	// lastCount saves a series of arrivals from counting the keys for each one.
+	lastCount arrivalCount
+}
+
+// arrivalCount is the number of arrivals under tallyKey at revision.
+type arrivalCount struct {
+	tallyKey []byte
+	revision int64
+	keyCount int64
 }
 
 func (k *barrierKeys) formatKeys(request *wire.ArriveRequest) {
@@ -72,12 +81,8 @@ func (m *Machine) applyArrive(message []byte) error {
 	case err != nil:
 	case openCount < 0:
 		err = newCounterError("the key %.256q has the value %d, expected at least 0", keys.open, openCount)
-	case request.Generation > uint64(openCount):
-		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_GENERATION_AHEAD}
-		err = failure.NewError("quorate: generation is %d, but generation %d of the barrier is not open yet",
-			request.Generation, openCount)
-	case request.Generation == uint64(openCount):
-		arrivedCount, err = m.recordArrival(keys, request.ParticipantCount)
+	case request.Generation >= uint64(openCount):
+		arrivedCount, err = m.arriveAtClosedGeneration(keys, &request, uint64(openCount))
 	}
 	if err != nil {
 		return err
@@ -88,6 +93,71 @@ func (m *Machine) applyArrive(message []byte) error {
 		e.response = wire.AppendInt(e.response, wire.ArriveArrivedCountField, arrivedCount)
 	}
 	return nil
+}
+
+// arriveAtClosedGeneration is recordArrival for a request whose generation is not open.
+func (m *Machine) arriveAtClosedGeneration(
+	keys *barrierKeys, request *wire.ArriveRequest, openCount uint64,
+) (arrivedCount int64, err error) {
+	if err := m.checkBarrierUnchanged(keys, request.SinceRevision); err != nil {
+		return 0, err
+	}
+	if request.Generation > openCount {
+		failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_GENERATION_AHEAD}
+		return 0, failure.NewError("quorate: generation is %d, but generation %d of the barrier is not open yet",
+			request.Generation, openCount)
+	}
+	return m.recordArrival(keys, request.ParticipantCount)
+}
+
+// checkBarrierUnchanged refuses an absent arrival if an earlier copy of its request may have succeeded. After
+// sinceRevision, that copy has written or found either the arrival or NAME/open, so a reset has changed one of them.
+func (m *Machine) checkBarrierUnchanged(keys *barrierKeys, sinceRevision int64) error {
+	if sinceRevision == 0 || m.GetVersion() < VersionTenures {
+		return nil
+	}
+	if sinceRevision < 0 {
+		return status.Errorf(codes.InvalidArgument, "quorate: since_revision is %d, expected at least 0", sinceRevision)
+	}
+	transaction := m.store.Begin()
+	if _, isRepeated := transaction.Get(keys.arrival.Key); isRepeated {
+		return nil
+	}
+	for _, key := range [...][]byte{keys.arrival.Key, keys.open} {
+		isUnchanged, err := transaction.IsUnchangedSince(key, sinceRevision)
+		if err != nil {
+			return convertStoreError(err)
+		}
+		if !isUnchanged {
+			failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_BARRIER_CHANGED}
+			return failure.NewError("quorate: the barrier's key %.256q has changed after since_revision %d", key, sinceRevision)
+		}
+	}
+	return nil
+}
+
+// AddsBarrierData reports whether write, an arrival, would add a key to the current state. A full quota must not
+// refuse one that is repeated, or that opens its generation. Any goroutine may call it.
+func (m *Machine) AddsBarrierData(write Write) bool {
+	var request wire.ArriveRequest
+	if decodeArrive(&request, write.Request) != nil {
+		return false
+	}
+	var keys barrierKeys
+	keys.formatKeys(&request)
+	// The current revision is always readable.
+	view, _ := m.store.OpenView(0)
+	defer view.Close()
+	record, isOpened := view.Get(keys.open)
+	openCount, err := parseCounter(&record)
+	if err == nil && openCount > 0 && request.Generation < uint64(openCount) {
+		return false
+	}
+	if _, isRepeated := view.Get(keys.arrival.Key); isRepeated {
+		return false
+	}
+	arrivedCount := view.Count(mvcc.GetNextKey(keys.tally.Key), keys.end)
+	return arrivedCount+1 < request.ParticipantCount || (arrivedCount == 0 && !isOpened)
 }
 
 // prefetchArrivals loads what the creation of the keys of the decoded arrivals will access. It overwrites the store's
@@ -133,13 +203,12 @@ func (m *Machine) recordArrival(keys *barrierKeys, participantCount int64) (arri
 		return 0, newMismatchError("participant_count is %d, but the earlier arrivals of the generation stated %d",
 			participantCount, statedCount)
 	}
-	if isRepeated && statedCount != 0 {
-		return previousCount, nil
+	// Users can delete arrivals and write the tally, so only a count of the keys is exact.
+	if m.GetVersion() >= VersionTenures || statedCount == 0 || (!isRepeated && previousCount+1 == participantCount) {
+		previousCount = m.countArrivals(keys)
 	}
-	if statedCount == 0 || previousCount+1 == participantCount {
-		// Users can delete arrivals and write the tally, so only a count of the keys opens a generation.
-		previousCount = transaction.Count(mvcc.GetNextKey(keys.tally.Key), keys.end)
-		m.totalCost += rangeSearchCost
+	if isRepeated && statedCount != 0 && previousCount < participantCount {
+		return previousCount, nil
 	}
 	arrivedCount = previousCount
 	if !isRepeated {
@@ -155,9 +224,20 @@ func (m *Machine) recordArrival(keys *barrierKeys, participantCount int64) (arri
 	keys.tally.Value = strconv.AppendInt(keys.tally.Value, participantCount, 10)
 	m.executor.executePut(&keys.tally)
 	m.executor.executePut(&keys.arrival)
-	transaction.Commit()
+	revision := transaction.Commit()
+	if m.GetVersion() >= VersionTenures {
+		keys.lastCount = arrivalCount{append(keys.lastCount.tallyKey[:0], keys.tally.Key...), revision, arrivedCount}
+	}
 	m.totalCost += operationCost
 	return arrivedCount, nil
+}
+
+func (m *Machine) countArrivals(keys *barrierKeys) int64 {
+	m.totalCost += rangeSearchCost
+	if last := &keys.lastCount; last.revision == m.store.GetRevision() && bytes.Equal(last.tallyKey, keys.tally.Key) {
+		return last.keyCount
+	}
+	return m.store.Begin().Count(mvcc.GetNextKey(keys.tally.Key), keys.end)
 }
 
 // openGeneration raises NAME/open and deletes the arrivals, of which there are keyCount, in one revision.

@@ -211,7 +211,7 @@ func (p *replicaPair) disturbReplicas(random *rand.Rand) {
 func BenchmarkArrive(b *testing.B) {
 	for _, participantCount := range []int{100, 100_000} {
 		b.Run(fmt.Sprint("participants=", participantCount), func(b *testing.B) {
-			m := newLockMachine(b)
+			m := newNewestLockMachine(b)
 			order := rand.Perm(participantCount)
 			var series [MaxDecodedCommands][]byte
 			var participant []byte
@@ -246,7 +246,7 @@ func BenchmarkArrive(b *testing.B) {
 func BenchmarkAdd(b *testing.B) {
 	for name, request := range map[string]proto.Message{"add": buildAdd("c", 1), "put": buildPut("c", 0)} {
 		b.Run(name, func(b *testing.B) {
-			m := newLockMachine(b)
+			m := newNewestLockMachine(b)
 			encoded := m.buildCommand(request)
 			var result Result
 			b.ReportAllocs()

@@ -28,7 +28,7 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 			return isUnchanged
 		}
 		if keyValue, isFound := source.Get(compare.Key); e.checkSource(source) && isFound {
-			return matchesCompare(compare, &keyValue)
+			return matchesCompare(compare, &keyValue) && !e.exceedsMaxModRevision(compare, &keyValue)
 		}
 	} else if isTrue, isDecided := e.evaluateFromHistory(compare); isDecided {
 		return isTrue
@@ -36,6 +36,12 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 		return e.isCompareTrue
 	}
 	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &kv.KeyValue{})
+}
+
+// exceedsMaxModRevision reports whether the key of fence has changed since its holder saw it, as by a transfer.
+func (e *executor) exceedsMaxModRevision(fence *wire.Compare, keyValue *kv.KeyValue) bool {
+	return fence.MaxModRevision != 0 && keyValue.ModRevision > fence.MaxModRevision &&
+		e.machine.GetVersion() >= VersionTenures
 }
 
 func (e *executor) visitComparedKey(keyValue *kv.KeyValue) bool {

@@ -174,8 +174,16 @@ func (m *Machine) isExistingKey(key lockcall.Key) bool {
 	return m.store.GetUncommitted([]byte(key.Name)).CreateRevision == key.Token
 }
 
-// wasGranted implements lockcall.GrantCheck. After a grant, only a Join or a client's put changes the mod revision.
-// The first resolves the stopped calls beforehand, and no failed call deletes a key after the second.
+// detachFromCalls follows a command of the Coordination service that has written the key of contender.
+// Its caller now uses that key, so no failed or stopped call may delete it.
+func (m *Machine) detachFromCalls(contender *coord.Contender) {
+	if contender.Form == coord.FormServiceCall && m.GetVersion() >= VersionTenures {
+		m.lockCalls.RemoveRecord(contender.Token)
+	}
+}
+
+// wasGranted implements lockcall.GrantCheck. After a grant, a Join, a client's put or rewriteContenders can change the
+// mod revision. The first resolves the stopped calls beforehand, and no failed call deletes a key after the others.
 func (m *Machine) wasGranted(key lockcall.Key, revision int64) bool {
 	record := m.store.GetUncommitted([]byte(key.Name))
 	return record.CreateRevision == key.Token && record.ContenderState != kv.ContenderWaiting &&

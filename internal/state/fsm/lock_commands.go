@@ -301,6 +301,7 @@ func (m *Machine) rewriteContenders(contenders []*coord.Contender, puts []wire.P
 	for index, contender := range contenders {
 		request := &puts[index]
 		m.putContender(transaction, request, contender.State)
+		m.detachFromCalls(contender)
 		if request.Lease == contender.Lease {
 			continue
 		}

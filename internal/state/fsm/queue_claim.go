@@ -26,7 +26,7 @@ var (
 	errItemChanged = newFailure(coordinationpb.Failure_REASON_CONTENDER_LOST,
 		"the claimed item was deleted, or does not have item_revision; release the claim")
 	errFenceFailed = newFailure(coordinationpb.Failure_REASON_FENCE_FAILED,
-		"the key of a fence does not have the fence's token as its create revision")
+		"the key of a fence does not have its token as the create revision, or has changed after its max_mod_revision")
 	errWorkerValue = newFailure(coordinationpb.Failure_REASON_DEFINITION_MISMATCH,
 		"the value of a worker's key is its job, so Proclaim cannot change it")
 	errOperationKind = status.Error(codes.InvalidArgument,

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"quorate/internal/state/coord"
@@ -35,17 +36,21 @@ func (m *Machine) isPutOfRemovedMember(put *wire.PutRequest) bool {
 }
 
 // findWaiters returns, in key order, the contenders of version 1 with a lease and a kv.CreatorID of memberID
-// that have a predecessor with a lease. Apply does not grant them.
+// that have had a predecessor with a lease since their creation. Apply does not grant them.
 func (m *Machine) findWaiters(memberID uint64) (keys [][]byte) {
-	var oldest *coord.Contender
+	var name []byte
+	// queuedRevision is the lowest result of getQueuedRevision among the visited contenders of name.
+	var queuedRevision int64
 	for contender := range m.locks.VisitAll {
 		if contender.Lease == 0 || m.isDeleted(contender) {
 			continue
 		}
-		if oldest == nil || !bytes.Equal(oldest.GetName(), contender.GetName()) {
-			oldest = contender
+		if !bytes.Equal(name, contender.GetName()) {
+			name = contender.GetName()
+			queuedRevision = math.MaxInt64
 		}
-		if contender.Form != coord.FormClientKey || contender.Token == oldest.Token {
+		queuedRevision = min(queuedRevision, m.getQueuedRevision(contender))
+		if contender.Form != coord.FormClientKey || contender.Token <= queuedRevision {
 			continue
 		}
 		if record := m.store.GetUncommitted(contender.Key); record.Version == 1 && record.CreatorID.IsServedBy(memberID) {
@@ -54,4 +59,13 @@ func (m *Machine) findWaiters(memberID uint64) (keys [][]byte) {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	return keys
+}
+
+// getQueuedRevision returns a revision since which contender has certainly been in its queue. A key from before
+// VersionContenders may have entered it through retainChosenContenders, ahead of a younger one that holds the lock.
+func (m *Machine) getQueuedRevision(contender *coord.Contender) int64 {
+	if contender.Token <= m.version4Revision && m.GetVersion() >= VersionTenures {
+		return m.store.GetUncommitted(contender.Key).ModRevision
+	}
+	return contender.Token
 }
