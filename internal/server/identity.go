@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"quorate/internal/storage/datadir"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
+	"quorate/internal/transport/peer"
 	"quorate/internal/transport/rpc"
 )
 
@@ -35,17 +37,22 @@ const (
 	waitLogInterval = 5 * time.Second
 )
 
-var errClusterErased = errors.New("every member's disk was erased before this replica received an entry")
+var errClusterErased = errors.New("before this replica received an entry, every member's disk was erased, or a member joined another cluster")
 
 // detectErasedCluster handles replicas that are erased in turn. The first ones join the cluster of
 // the last, and then wait for entries that no disk holds. Had all been erased at once, they would have formed a new cluster.
+// It also ends a new cluster that a member has refused in favor of an existing one, because the first election needs that member.
 func (s *server) detectErasedCluster(ctx context.Context, stopServer context.CancelCauseFunc) {
 	for clock.SleepUnlessDone(ctx, waitReportDelay) {
 		log := s.replica.SummarizeLog()
 		if s.peerOptions.HasData || log.LastIndex > 0 {
 			return
 		}
-		if log.CommitBound.IsAbove(0, 0) && !s.replica.HasLeader() && s.transport.AreAllMembersEmpty() {
+		canNeverElect := s.transport.HasMemberInOtherCluster
+		if log.CommitBound.IsAbove(0, 0) {
+			canNeverElect = s.transport.AreAllMembersEmpty
+		}
+		if !s.replica.HasLeader() && canNeverElect() {
 			stopServer(errClusterErased)
 		}
 	}
@@ -66,7 +73,7 @@ func (s *server) leaveErasedCluster(directory *datadir.Directory) error {
 func (s *server) loadIdentity(directory *datadir.Directory) error {
 	hasFiles := func(subdirectory string) bool {
 		entries, _ := os.ReadDir(filepath.Join(directory.Path, subdirectory))
-		return len(entries) > 0
+		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" })
 	}
 	s.peerOptions.HasData = hasFiles(replica.WALDirectoryName) || hasFiles(replica.SnapshotDirectoryName)
 	s.peerOptions.SupportedVersion, s.peerOptions.SaveIdentity = uint32(fsm.NewestVersion), directory.SaveIdentity
@@ -84,6 +91,32 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 		return fmt.Errorf("data directory %s belongs to member %q, but --name is %q", directory.Path, identity.Name, s.config.Name)
 	default:
 		s.peerOptions.Identity = identity
+	}
+	if identity.ClusterID != 0 {
+		// An identity without a log may be all that remains of committed entries.
+		s.peerOptions.HasData = true
+		return nil
+	}
+	s.peerOptions.SaveSightings, s.peerOptions.SightingsPath = directory.SaveSightings, directory.GetSightingsPath()
+	s.peerOptions.Sightings, err = directory.LoadSightings()
+	return err
+}
+
+// checkSeeds refuses a --cluster that contradicts the data. membership is the latest one in the log.
+func (s *server) checkSeeds(identity raft.Identity, membership raft.Membership) error {
+	seeds := s.peerOptions.Seeds
+	// The list of a cluster that has shrunk to one member stays valid.
+	if len(seeds) > 1 && len(identity.Membership) == 1 && len(membership) == 1 {
+		return fmt.Errorf("--cluster lists %d members, but data directory %s belongs to a cluster of only %s, which cannot grow. "+
+			"To keep its data, run `quorate snapshot restore` from that directory into an empty one, with this --cluster. "+
+			"Otherwise empty the directory, or remove the other members from --cluster", len(seeds), s.config.DataDirectory, s.config.Name)
+	}
+	if len(seeds) == 1 && len(membership) > 1 {
+		peers := slices.DeleteFunc(slices.Clone(membership), func(member raft.Member) bool {
+			return member.ID == identity.MemberID || member.Name == "" || member.Name == s.config.Name
+		})
+		return fmt.Errorf("%s is one of %d members, but --cluster names no other, so it would form a second cluster after a loss of its disk: pass --cluster %s",
+			s.config.Name, len(membership), peer.FormatSeeds(slices.Concat(seeds, peers)))
 	}
 	return nil
 }

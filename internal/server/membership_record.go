@@ -27,7 +27,7 @@ type membershipRecord struct {
 	Voters      raft.Membership  `json:"voters"`
 }
 
-// loadMembershipRecord sets the FormerVoters of peerOptions. Another --cluster describes another cluster.
+// loadMembershipRecord sets the FormerCluster of peerOptions. Another --cluster describes another cluster.
 func (s *server) loadMembershipRecord() error {
 	witnessPath, err := wal.PrepareWitnessPath(s.config.WitnessDirectory, s.config.DataDirectory)
 	if err != nil {
@@ -44,7 +44,8 @@ func (s *server) loadMembershipRecord() error {
 	}
 	seeds := peer.FormatSeeds(s.peerOptions.Seeds)
 	if record.Seeds == seeds {
-		s.peerOptions.FormerVoters, s.peerOptions.FormerVotersPath = record.Voters, record.path
+		s.peerOptions.FormerCluster = raft.Sighting{ClusterID: record.ClusterID, Members: record.Voters}
+		s.peerOptions.FormerClusterPath = record.path
 	}
 	record.Seeds = seeds
 	return nil

@@ -87,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		switch err := s.runMember(ctx); {
 		case errors.Is(err, errClusterErased):
-			config.Logger.Warn("leaving the cluster to form a new one", "reason", errClusterErased)
+			config.Logger.Warn("leaving the cluster to find or form another", "reason", errClusterErased)
 		case errors.Is(err, replica.ErrReopenNeeded):
 			config.Logger.Info("closing the client port to load a snapshot from the disk", "reason", err)
 			if !memory.WaitUntilCollected(ctx, weak.Make(s.replica.GetMachine().GetStore())) {
@@ -180,6 +180,9 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	}
 	if err := s.openReplica(identity); err != nil {
 		return err
+	}
+	if err := s.checkSeeds(identity, s.replica.SummarizeLog().Membership); err != nil {
+		return errors.Join(err, s.replica.Close())
 	}
 	go memory.PrefaultHeap(ctx, s.reservation, s.getUnusedHistoryBytes)
 	go s.detectErasedCluster(ctx, cancel)

@@ -105,7 +105,7 @@ func TestFoundersWithLostDisksWaitForLaterVoters(t *testing.T) {
 	killAll(c)
 
 	eraseAndRestart(founders...)
-	founders[0].WaitForLog("was a voter of this replica's former cluster")
+	founders[0].WaitForLog("which n1 has seen, and may hold its data")
 
 	founders[0].Kill()
 	founders[0].RestoreDisk(oldDisk)

@@ -67,5 +67,6 @@
 //
 // The *_test.go files script schedules that random runs reach rarely or never. Each runs in both read modes and cluster
 // versions, with 20 timings in all, under the same checkers. Those of a slow machine also bound the latency and the
-// number of leader changes.
+// number of leader changes. Those of discovery_test.go run the production discovery on erased machines, such as those of
+// replaced voters, which must form no second cluster.
 package sim

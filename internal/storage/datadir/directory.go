@@ -95,7 +95,10 @@ func (d *Directory) SaveIdentity(identity raft.Identity) error {
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(vfs.OS, filepath.Join(d.Path, identityFileName), append(content, '\n'))
+	if err := vfs.ReplaceFile(vfs.OS, filepath.Join(d.Path, identityFileName), append(content, '\n')); err != nil {
+		return err
+	}
+	return d.removeSightings()
 }
 
 // RemoveIdentity is durable.
@@ -119,13 +122,14 @@ func (d *Directory) Populate(write func() error) error {
 	return errors.Join(vfs.OS.Remove(marker), vfs.OS.SyncDirectory(d.Path))
 }
 
-// CheckEmpty fails if path holds anything but a mount point's lost+found. It need not exist.
+// CheckEmpty fails if path holds anything but a mount point's lost+found, and the sightings of a waiting replica. It need not exist.
 func CheckEmpty(path string) error {
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+	ignoredNames := []string{"lost+found", sightingsFileName, sightingsFileName + vfs.TemporarySuffix}
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !slices.Contains(ignoredNames, entry.Name()) }) {
 		return fmt.Errorf("data directory %s is not empty", path)
 	}
 	return nil

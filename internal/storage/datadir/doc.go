@@ -6,6 +6,8 @@
 //     version.
 //   - `floor`: The commit bound, each member's latest verification without a witness, and whether this disk has lost
 //     data. Keep it if you move wal/ elsewhere.
+//   - seen-clusters.json: The clusters that a replica without an identity has seen. It forms no new cluster while one
+//     of them may exist.
 //   - witness-path: The path of the witness of the last run.
 //   - `diverged`: Present after the state differed from a majority's. The replica then refuses to start.
 //   - wal/: Log segments.

@@ -16,8 +16,9 @@ import (
 // An old membership may name a removed member there, and an adopted identity is permanent. So a peer must have
 // confirmed the membership with a quorum, or need only this replica for a unanimous election. These are also the
 // two ways in which an empty replica becomes verified, so waiting for them costs no availability.
-func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
-	o.omitOtherClusters(&t.options)
+func (d *Discovery) adoptIdentity(o *observations) (raft.Identity, error) {
+	o.omitUnestablishedClusters()
+	o.omitOtherClusters(d.options)
 	members := o.listMembers()
 	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
 	if len(loaded) == 0 {
@@ -33,20 +34,20 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 	membership, isCurrent := source.Membership, true
 	if index := slices.IndexFunc(loaded, func(remote hello) bool { return remote.IsConfirmed }); index >= 0 {
 		source, membership = loaded[index], loaded[index].Membership
-	} else if candidate, hasCandidate := o.findUnanimousCandidate(t.options.PeerAddress); hasCandidate {
+	} else if candidate, hasCandidate := o.findUnanimousCandidate(d.options.PeerAddress); hasCandidate {
 		source, membership = candidate, candidate.Log.Membership
 	} else {
 		isCurrent = false
 	}
-	member, isMember := findMemberAt(membership, t.options.PeerAddress)
+	member, isMember := findMemberAt(membership, d.options.PeerAddress)
 	commitBound := o.findCommitBound()
 	reachesCommitBound := func(remote hello) bool { return !commitBound.IsAbove(remote.Log.LastIndex, remote.Log.LastTerm) }
 	switch {
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.
 	case !isMember:
-		return raft.Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
-			source.ClusterID, t.options.PeerAddress)
+		return raft.Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`. "+
+			"To use this replica for another cluster, stop it, empty its data directory and change --cluster", source.ClusterID, d.options.PeerAddress)
 	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
 		return raft.Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
 	case !isCurrent && len(loaded) == len(members) && !slices.ContainsFunc(members, reachesCommitBound):
@@ -54,9 +55,15 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 			source.ClusterID, raft.LostEntriesAdvice)
 	case !isCurrent:
 		return raft.Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
-			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
+			cmp.Or(strings.Join(o.listSilentVoters(membership, d.options.PeerAddress), ", "), "an election"))
 	}
-	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
+	if !slices.ContainsFunc(members, hello.isEstablished) {
+		// Joining takes part in forming this cluster.
+		if err := d.checkSightings(o); err != nil {
+			return raft.Identity{}, err
+		}
+	}
+	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: d.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
 }
 
 // omitOtherClusters keeps only the clusters that match the flags, if there is one: they answer at a seed under that seed's name, and have
@@ -72,8 +79,13 @@ func (o *observations) omitOtherClusters(options *Options) {
 			matchesFlags[remote.ClusterID] = true
 		}
 	}
+	o.keepClusters(matchesFlags)
+}
+
+// keepClusters omits the hellos of all other clusters, unless isKept is empty.
+func (o *observations) keepClusters(isKept map[uint64]bool) {
 	isOther := func(remote hello) bool {
-		return len(matchesFlags) > 0 && remote.ClusterID != 0 && !matchesFlags[remote.ClusterID]
+		return len(isKept) > 0 && remote.ClusterID != 0 && !isKept[remote.ClusterID]
 	}
 	o.callers = slices.DeleteFunc(o.callers, isOther)
 	maps.DeleteFunc(o.responses, func(_ string, remote hello) bool { return isOther(remote) })

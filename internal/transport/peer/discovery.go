@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -15,30 +16,100 @@ import (
 )
 
 const (
-	discoveryInterval = 50 * time.Millisecond
-	// bootstrapRoundCount rounds take several redial delays. That lets the members of an
-	// existing cluster dial in, even if every seed has lost its disk.
-	bootstrapRoundCount = 6
-	maxRecordedCallers  = 64
+	// DiscoveryInterval is the least time between two rounds.
+	DiscoveryInterval  = 50 * time.Millisecond
+	maxRecordedCallers = 64
 )
 
-// Discover finds the identity of a replica that has none, and saves it.
-// If the current membership holds this replica's peer address, it is that member.
-// If every seed is empty and has the same seeds, the first one forms a new cluster, which the others then find.
-// Until then, or until ctx ends, Discover calls reportWait after each round.
+// Hello describes a replica to the peers of Discovery.
+type Hello = hello
+
+// QueryFunc exchanges hellos with the replicas at addresses, and returns a response or a failure for each address.
+// With isConfirmation, each responder first attempts a read barrier.
+type QueryFunc func(addresses []string, isConfirmation bool) (responses map[string]Hello, failures map[string]error)
+
+// Discovery finds the identity of a replica that has none. It has no socket or clock, so the simulator runs it too.
+//
+// If the current membership holds this replica's peer address, it is that member. If every seed is empty and has the
+// same seeds, and no cluster that one has seen may still exist, the first seed forms a new cluster, which the others then find.
+type Discovery struct {
+	options *Options
+	query   QueryFunc
+	// emptyRoundCount counts the latest consecutive rounds that found no obstacle to a new cluster.
+	emptyRoundCount int
+	savedSightings  []raft.Sighting
+
+	mutex sync.Mutex
+	// callers holds the hellos of the members that have dialed in since the previous round.
+	callers map[raft.MemberID]hello
+	// The Members of each sighting are replaced and never modified.
+	sightings []raft.Sighting
+}
+
+// NewDiscovery keeps options, which must not change.
+func NewDiscovery(options *Options, query QueryFunc) *Discovery {
+	return &Discovery{
+		options: options, query: query, callers: map[raft.MemberID]hello{},
+		sightings: slices.Clone(options.Sightings), savedSightings: options.Sightings,
+	}
+}
+
+// BuildHello returns the hello of the replica while it has no identity.
+func (d *Discovery) BuildHello() Hello {
+	return hello{
+		Identity: raft.Identity{Name: d.options.Name}, Seeds: d.options.Seeds, ClientAddress: d.options.ClientAddress,
+		HasData: d.options.HasData, SupportedVersion: d.options.SupportedVersion, Sightings: d.listOwnSightings(),
+	}
+}
+
+// RecordCaller takes the hello of a peer that has dialed this replica as a member. It may overlap RunRound.
+func (d *Discovery) RecordCaller(remote Hello) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if remote.ClusterID != 0 && len(d.callers) < maxRecordedCallers {
+		d.callers[remote.MemberID] = remote
+		d.recordSighting(remote)
+	}
+}
+
+// RunRound queries the peers once. It returns an error that says what is missing if it cannot decide yet.
+func (d *Discovery) RunRound() (raft.Identity, error) {
+	o := d.queryPeers()
+	saveErr := d.saveSightings(o)
+	identity, err := d.chooseIdentity(o)
+	if err = errors.Join(saveErr, err); err != nil || len(o.listMembers()) > 0 {
+		d.emptyRoundCount = 0
+		return identity, err
+	}
+	d.emptyRoundCount++
+	if d.emptyRoundCount <= int(d.getCallerWait()/DiscoveryInterval) {
+		return raft.Identity{}, errors.New("an existing cluster may still dial in")
+	}
+	return identity, nil
+}
+
+// getCallerWait returns the time in which the members of an existing cluster dial a seed that has just started.
+// Their attempts on a host that was down got no refusal, and dialTCP repeats those after half of Options.Timeout.
+func (d *Discovery) getCallerWait() time.Duration {
+	const redialCount = 3
+	if address, err := netip.ParseAddrPort(d.options.PeerAddress); err == nil && address.Addr().IsLoopback() {
+		return redialCount * maxRedialDelay
+	}
+	return redialCount*maxRedialDelay + d.options.Timeout/2
+}
+
+// Discover runs the rounds of Discovery, and saves the identity. Until then, or until ctx ends, it calls reportWait after each round.
 func (t *Transport) Discover(ctx context.Context, reportWait func(reason error)) (raft.Identity, error) {
-	for round := 0; ; round++ {
-		mayBootstrap := round >= bootstrapRoundCount || len(t.options.Seeds) == 1
-		o := t.queryPeers()
-		identity, err := t.chooseIdentity(o, mayBootstrap)
-		if err == nil && len(o.listMembers()) > 0 {
+	for {
+		identity, err := t.discovery.RunRound()
+		if err == nil {
 			err = t.checkAddressUnused(identity)
 		}
 		if err == nil {
 			return identity, t.saveIdentity(identity)
 		}
 		reportWait(err)
-		if !clock.SleepUnlessDone(ctx, discoveryInterval) {
+		if !clock.SleepUnlessDone(ctx, DiscoveryInterval) {
 			return raft.Identity{}, ctx.Err()
 		}
 	}
@@ -46,17 +117,17 @@ func (t *Transport) Discover(ctx context.Context, reportWait func(reason error))
 
 // AreAllMembersEmpty reports whether every member answers, started without data, and has received no entry since.
 func (t *Transport) AreAllMembersEmpty() bool {
-	local, o := t.buildHello(), newObservations()
-	t.queryMembers(o, local.Membership)
+	local := t.buildHello()
+	o := t.queryMembers(local.Membership, purposeDiscovery)
 	hasData := func(member hello) bool { return member.HasData || member.Log.LastIndex > 0 }
-	return len(o.failures) == 0 && !slices.ContainsFunc(slices.AppendSeq([]hello{local}, maps.Values(o.responses)), hasData)
+	return len(o.failures) == 0 && !slices.ContainsFunc(append(o.listResponses(), local), hasData)
 }
 
-// recordCaller requires mutex.
-func (t *Transport) recordCaller(remote hello) {
-	if remote.ClusterID != 0 && len(t.callers) < maxRecordedCallers {
-		t.callers[remote.MemberID] = remote
-	}
+// HasMemberInOtherCluster reports whether the replica at some member's address belongs to another cluster.
+func (t *Transport) HasMemberInOtherCluster() bool {
+	local := t.buildHello()
+	members := t.queryMembers(local.Membership, purposeDiscovery).listMembers()
+	return slices.ContainsFunc(members, func(remote hello) bool { return remote.ClusterID != local.ClusterID })
 }
 
 // observations is what one round of discovery learned.
@@ -71,46 +142,75 @@ func newObservations() *observations {
 	return &observations{responses: map[string]hello{}, failures: map[string]error{}}
 }
 
+// listResponses orders the responses by address.
+func (o *observations) listResponses() (responses []hello) {
+	for _, address := range slices.Sorted(maps.Keys(o.responses)) {
+		responses = append(responses, o.responses[address])
+	}
+	return responses
+}
+
 // listMembers returns the hellos of the peers that have an identity.
 func (o *observations) listMembers() []hello {
-	hellos := slices.AppendSeq(slices.Clone(o.callers), maps.Values(o.responses))
+	hellos := slices.Concat(o.callers, o.listResponses())
 	return slices.DeleteFunc(hellos, func(remote hello) bool { return remote.ClusterID == 0 })
 }
 
+func (o *observations) listUnqueriedAddresses(members raft.Membership, ownAddress string) []string {
+	addresses := map[string]bool{}
+	for _, member := range members {
+		address := netaddr.StripScheme(member.PeerAddress)
+		if _, hasResponse := o.responses[address]; !hasResponse && o.failures[address] == nil && address != ownAddress {
+			addresses[address] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(addresses))
+}
+
 // queryPeers asks the seeds, and then the members that they name, which may know a newer membership.
-func (t *Transport) queryPeers() *observations {
-	o := newObservations()
-	t.queryMembers(o, slices.Concat(t.options.Seeds, t.options.FormerVoters))
-	t.mutex.Lock()
-	o.callers = slices.Collect(maps.Values(t.callers))
-	clear(t.callers)
-	t.mutex.Unlock()
+func (d *Discovery) queryPeers() *observations {
+	o, ownAddress := newObservations(), d.options.PeerAddress
+	d.queryAddresses(o, o.listUnqueriedAddresses(slices.Concat(d.options.Seeds, d.options.FormerCluster.Members), ownAddress), false)
+	d.mutex.Lock()
+	for _, id := range slices.Sorted(maps.Keys(d.callers)) {
+		o.callers = append(o.callers, d.callers[id])
+	}
+	clear(d.callers)
+	d.mutex.Unlock()
+	d.querySightedMembers(o)
 	var members raft.Membership
 	for _, remote := range o.listMembers() {
 		members = slices.Concat(members, remote.Membership, remote.Log.Membership)
 	}
-	t.queryMembers(o, members)
-	if _, hasCandidate := o.findUnanimousCandidate(t.options.PeerAddress); !hasCandidate {
+	d.queryAddresses(o, o.listUnqueriedAddresses(members, ownAddress), false)
+	if _, hasCandidate := o.findUnanimousCandidate(ownAddress); !hasCandidate {
 		addresses := maps.Clone(o.responses)
 		maps.DeleteFunc(addresses, func(_ string, remote hello) bool { return remote.ClusterID == 0 })
-		t.queryAddresses(o, slices.Collect(maps.Keys(addresses)), purposeConfirmation)
+		d.queryAddresses(o, slices.Sorted(maps.Keys(addresses)), true)
 	}
 	return o
 }
 
-func (t *Transport) queryMembers(o *observations, members raft.Membership) {
-	t.queryAddresses(o, t.listUnqueriedAddresses(o, members), purposeDiscovery)
+func (d *Discovery) queryAddresses(o *observations, addresses []string, isConfirmation bool) {
+	responses, failures := d.query(addresses, isConfirmation)
+	maps.Copy(o.responses, responses)
+	maps.Copy(o.failures, failures)
 }
 
-func (t *Transport) listUnqueriedAddresses(o *observations, members raft.Membership) []string {
-	addresses := map[string]bool{}
-	for _, member := range members {
-		address := netaddr.StripScheme(member.PeerAddress)
-		if _, hasResponse := o.responses[address]; !hasResponse && o.failures[address] == nil && address != t.options.PeerAddress {
-			addresses[address] = true
-		}
+// queryForDiscovery is a QueryFunc.
+func (t *Transport) queryForDiscovery(addresses []string, isConfirmation bool) (map[string]hello, map[string]error) {
+	o, queryPurpose := newObservations(), purposeDiscovery
+	if isConfirmation {
+		queryPurpose = purposeConfirmation
 	}
-	return slices.Collect(maps.Keys(addresses))
+	t.queryAddresses(o, addresses, queryPurpose)
+	return o.responses, o.failures
+}
+
+func (t *Transport) queryMembers(members raft.Membership, purpose purpose) *observations {
+	o := newObservations()
+	t.queryAddresses(o, o.listUnqueriedAddresses(members, t.options.PeerAddress), purpose)
+	return o
 }
 
 func (t *Transport) queryAddresses(o *observations, addresses []string, purpose purpose) {
@@ -133,17 +233,17 @@ func (t *Transport) queryAddresses(o *observations, addresses []string, purpose 
 }
 
 // chooseIdentity returns an error that says what is missing if it cannot decide yet.
-func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (raft.Identity, error) {
+func (d *Discovery) chooseIdentity(o *observations) (raft.Identity, error) {
 	if len(o.listMembers()) > 0 {
-		return t.adoptIdentity(o)
+		return d.adoptIdentity(o)
 	}
-	seeds := slices.Clone(t.options.Seeds)
-	seedList, version := FormatSeeds(seeds), t.options.SupportedVersion
+	seeds := slices.Clone(d.options.Seeds)
+	seedList, version := FormatSeeds(seeds), d.options.SupportedVersion
 	for index, seed := range seeds {
 		remote, hasResponse := o.responses[seed.PeerAddress]
 		switch {
-		case seed.Name == t.options.Name:
-			remote = t.buildHello()
+		case seed.Name == d.options.Name:
+			remote = d.BuildHello()
 		case !hasResponse:
 			return raft.Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
 		case remote.Name != seed.Name:
@@ -158,17 +258,11 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (raft.Ide
 		seeds[index].ClientAddress = remote.ClientAddress
 		version = min(version, remote.SupportedVersion)
 	}
-	for _, voter := range t.options.FormerVoters {
-		if address := netaddr.StripScheme(voter.PeerAddress); o.failures[address] != nil || o.responses[address].HasData {
-			return raft.Identity{}, fmt.Errorf("%s (%s) was a voter of this replica's former cluster, and may hold its data: start it. "+
-				"To start an empty cluster without it, remove %s and restart this replica", voter.Name, address, t.options.FormerVotersPath)
-		}
+	if err := d.checkSightings(o); err != nil {
+		return raft.Identity{}, err
 	}
-	switch {
-	case seeds[0].Name != t.options.Name:
+	if seeds[0].Name != d.options.Name {
 		return raft.Identity{}, fmt.Errorf("every member is empty, and %s has not yet formed the cluster: see its log", seeds[0].Name)
-	case !mayBootstrap:
-		return raft.Identity{}, errors.New("an existing cluster may still dial in")
 	}
-	return NewIdentity(seeds, t.options.Name, version), nil
+	return NewIdentity(seeds, d.options.Name, version), nil
 }

@@ -22,7 +22,7 @@ func (n *testNode) discoverIdentity(t *testing.T) (raft.Identity, error) {
 
 func (n *testNode) requireWaitReason(t *testing.T, expected string) {
 	t.Helper()
-	if identity, err := n.chooseIdentity(n.queryPeers(), true); err == nil || !strings.Contains(err.Error(), expected) {
+	if identity, err := n.discovery.RunRound(); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("discovery gave %+v, %v; expected a wait reason with %q", identity, err, expected)
 	}
 }
@@ -133,9 +133,9 @@ func TestEmptySeedsJoinMemberThatDialsIn(t *testing.T) {
 	nodes[1].openEmpty(t, membership[:2])
 	nodes[2].startMember(t, testClusterID, membership)
 	testutil.WaitUntil(t, "the member has dialed in", func() bool {
-		nodes[0].Transport.mutex.Lock()
-		defer nodes[0].Transport.mutex.Unlock()
-		return len(nodes[0].callers) > 0
+		nodes[0].discovery.mutex.Lock()
+		defer nodes[0].discovery.mutex.Unlock()
+		return len(nodes[0].discovery.callers) > 0
 	})
 	if identity, err := nodes[0].discoverIdentity(t); err != nil || identity.ClusterID != testClusterID {
 		t.Fatalf("identity is %+v, %v; expected cluster %d", identity, err, testClusterID)

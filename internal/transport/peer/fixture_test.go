@@ -65,6 +65,7 @@ func newNodes(t testing.TB, count int) ([]*testNode, raft.Membership) {
 		nodes = append(nodes, &testNode{listener: listener, member: member, options: Options{
 			Name: member.Name, PeerAddress: member.PeerAddress, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
 			SupportedVersion: MinClusterVersion + 1, SaveIdentity: func(raft.Identity) error { return nil },
+			SaveSightings: func([]raft.Sighting) error { return nil },
 		}})
 	}
 	return nodes, membership

@@ -56,7 +56,7 @@ func FuzzHello(f *testing.F) {
 		if err != nil {
 			return
 		}
-		identity, err := transport.chooseIdentity(&observations{responses: map[string]hello{"b:1": remote}}, true)
+		identity, err := NewDiscovery(&transport.options, nil).chooseIdentity(&observations{responses: map[string]hello{"b:1": remote}})
 		committed, _ := findMemberAt(identity.Membership, "a:1")
 		latest, _ := findMemberAt(remote.Log.Membership, "a:1")
 		if err == nil && identity.MemberID != committed.ID && identity.MemberID != latest.ID {

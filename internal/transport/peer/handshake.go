@@ -59,6 +59,8 @@ type hello struct {
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
 	HasData       bool            `json:"hasData,omitempty"`
+	// Sightings are the clusters that a sender without an identity has seen. Release 0.5 omits and ignores them.
+	Sightings []announcedSighting `json:"sightings,omitempty"`
 	// SupportedVersion is the sender's newest cluster version. Release 0.1 omits it.
 	SupportedVersion uint32 `json:"supportedVersion,omitempty"`
 	// Release 0.4 needs these two, which are always true.
@@ -115,6 +117,9 @@ func (t *Transport) buildHello() hello {
 	message := hello{Identity: identity, ProcessID: t.processID, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
 	message.SupportedVersion, message.SupportsLengthChecksum, message.SupportsSnapshotFetch = t.options.SupportedVersion, true, true
+	if identity.ClusterID == 0 {
+		message.Sightings = t.discovery.listOwnSightings()
+	}
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetMembership()
 		message.Log = handler.SummarizeLog()
@@ -240,7 +245,7 @@ func (t *Transport) checkRequest(remote hello) error {
 	defer t.mutex.Unlock()
 	switch {
 	case t.identity.ClusterID == 0:
-		t.recordCaller(remote)
+		t.discovery.RecordCaller(remote)
 		return errNotStarted
 	case remote.ClusterID != t.identity.ClusterID:
 		return fmt.Errorf("cluster ID of %q is %x, expected %x", remote.Name, remote.ClusterID, t.identity.ClusterID)

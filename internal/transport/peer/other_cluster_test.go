@@ -26,10 +26,10 @@ func TestOnlySeedsClusterOfThisMemberOutweighsAnother(t *testing.T) {
 		{"n4", "n1=known:1,n4=own:1,n3=other:1", false},
 	} {
 		seeds, _ := ParseSeeds([]string{test.seeds})
-		transport := &Transport{options: Options{Name: test.ownName, PeerAddress: ownAddress, Seeds: seeds}}
+		discovery := &Discovery{options: &Options{Name: test.ownName, PeerAddress: ownAddress, Seeds: seeds}}
 		o := newObservations()
 		o.responses[knownAddress], o.responses[otherAddress] = known, other
-		identity, err := transport.adoptIdentity(o)
+		identity, err := discovery.adoptIdentity(o)
 		if isRefused := err != nil && strings.Contains(err.Error(), "wrong cluster"); isRefused == test.isAdopted || (identity.MemberID == 2) != test.isAdopted {
 			t.Errorf("%s with --cluster %s got member ID %d and %v, expected adoption: %t", test.ownName, test.seeds, identity.MemberID, err, test.isAdopted)
 		}
@@ -38,10 +38,10 @@ func TestOnlySeedsClusterOfThisMemberOutweighsAnother(t *testing.T) {
 
 func TestAddedMemberWithoutNameIgnoresOtherCluster(t *testing.T) {
 	seeds, _ := ParseSeeds([]string{"n1=known:1,n2=own:1,n3=other:1"})
-	transport, o := &Transport{options: Options{Name: "n2", PeerAddress: "own:1", Seeds: seeds}}, newObservations()
+	discovery, o := &Discovery{options: &Options{Name: "n2", PeerAddress: "own:1", Seeds: seeds}}, newObservations()
 	o.responses["known:1"] = hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 1, MemberID: 1, Name: "n1", Membership: raft.Membership{{ID: 2, PeerAddress: "own:1"}}}}
 	o.responses["other:1"] = hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 2, MemberID: 3, Name: "n3"}}
-	if identity, err := transport.adoptIdentity(o); identity.MemberID != 2 {
+	if identity, err := discovery.adoptIdentity(o); identity.MemberID != 2 {
 		t.Errorf("member ID is %d with error %v, expected 2", identity.MemberID, err)
 	}
 }

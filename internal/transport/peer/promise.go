@@ -56,8 +56,7 @@ func (t *Transport) checkDisk() error {
 
 // checkMembers exchanges hellos with every other member, and returns the errors of the exchanges and of check.
 func (t *Transport) checkMembers(membership raft.Membership, purpose purpose, check func(remote hello) error) error {
-	local, o := t.buildHello(), newObservations()
-	t.queryAddresses(o, t.listUnqueriedAddresses(o, membership), purpose)
+	local, o := t.buildHello(), t.queryMembers(membership, purpose)
 	var errs []error
 	for _, member := range membership {
 		address := netaddr.StripScheme(member.PeerAddress)
@@ -147,6 +146,6 @@ func (t *Transport) saveIdentity(identity raft.Identity) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.identity, t.callers = identity, nil
+	t.identity = identity
 	return nil
 }

@@ -60,7 +60,7 @@ type Options struct {
 	Identity raft.Identity
 	// SaveIdentity must be atomic and durable.
 	SaveIdentity func(raft.Identity) error
-	// HasData means that the data directory holds a log or a snapshot. No new cluster may take it over.
+	// HasData means that the data directory holds a log, a snapshot or an identity. No new cluster may take it over.
 	HasData bool
 	// Name, PeerAddress and ClientAddress describe this replica.
 	Name          string
@@ -68,10 +68,14 @@ type Options struct {
 	ClientAddress string
 	// Seeds holds the names and peer addresses that discovery starts from, this replica's included.
 	Seeds raft.Membership
-	// FormerVoters are those of the cluster that this replica was in before it lost its disk. A new cluster
-	// needs all of them to be empty. FormerVotersPath is the file that lists them.
-	FormerVoters     raft.Membership
-	FormerVotersPath string
+	// FormerCluster holds the voters of the cluster that this replica was in before it lost its disk.
+	// FormerClusterPath is the file that lists them.
+	FormerCluster     raft.Sighting
+	FormerClusterPath string
+	// Sightings is the latest argument of SaveSightings, which must be atomic and durable, and writes SightingsPath.
+	Sightings     []raft.Sighting
+	SaveSightings func([]raft.Sighting) error
+	SightingsPath string
 	// Progress, if set, has the tasks that FetchTasks returns to other members.
 	Progress *progress.Tracker
 	// Timeout is the silence after which a connection is closed.
@@ -95,6 +99,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
 	receivers  receiverSet
+	discovery  *Discovery
 	// buildReport is the argument of SetReportSource.
 	buildReport atomic.Pointer[func() json.RawMessage]
 
@@ -112,9 +117,7 @@ type Transport struct {
 	removedIDs map[raft.MemberID]bool
 	// supportedVersions holds the SupportedVersion of the latest hello of each member.
 	supportedVersions map[raft.MemberID]uint32
-	// callers holds the hellos of members that dialed in during discovery.
-	callers          map[raft.MemberID]hello
-	incomingSnapshot *connection
+	incomingSnapshot  *connection
 }
 
 // NewTransport takes ownership of listener. Until Start, it only answers discovery.
@@ -132,8 +135,8 @@ func NewTransport(listener net.Listener, options Options) (*Transport, error) {
 		identity:          options.Identity,
 		removedIDs:        map[raft.MemberID]bool{},
 		supportedVersions: map[raft.MemberID]uint32{},
-		callers:           map[raft.MemberID]hello{},
 	}
+	t.discovery = NewDiscovery(&t.options, t.queryForDiscovery)
 	t.links.Store(&map[raft.MemberID]*link{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	// Poll and Interrupt may overlap Close.

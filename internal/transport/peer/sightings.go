@@ -1,0 +1,130 @@
+package peer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"quorate/internal/raft"
+	"quorate/internal/transport/netaddr"
+)
+
+// Silence does not prove that a cluster has ended. So a replica remembers each cluster that it sees, and names it
+// in its hellos. A new cluster needs a response without data from every member of every cluster that a peer names.
+
+// announcedSighting is a sighting in a hello.
+type announcedSighting struct {
+	raft.Sighting
+	// Path is the sender's file that holds the sighting.
+	Path string `json:"path"`
+}
+
+// isEstablished is false only for a member of a cluster that is not known to have had a leader, or a restored state.
+func (h hello) isEstablished() bool {
+	return h.ClusterID != 0 && (h.IsLoading || h.AppliedIndex > 0 || h.Log.LastIndex > 0 ||
+		h.CommitBound.IsAbove(0, 0) || h.Log.CommitBound.IsAbove(0, 0))
+}
+
+// recordSighting requires mutex. Only a confirmed membership removes members, because any other may be obsolete.
+func (d *Discovery) recordSighting(remote hello) {
+	index := slices.IndexFunc(d.sightings, func(known raft.Sighting) bool { return known.ClusterID == remote.ClusterID })
+	if index < 0 {
+		index = len(d.sightings)
+		d.sightings = append(d.sightings, raft.Sighting{ClusterID: remote.ClusterID})
+	}
+	var members raft.Membership
+	for _, member := range slices.Concat(remote.Log.Membership, remote.Membership) {
+		members = append(members, raft.Member{Name: member.Name, PeerAddress: netaddr.StripScheme(member.PeerAddress)})
+	}
+	if !remote.IsConfirmed {
+		members = slices.Concat(d.sightings[index].Members, members)
+	}
+	slices.SortStableFunc(members, func(a, b raft.Member) int { return cmp.Compare(a.PeerAddress, b.PeerAddress) })
+	d.sightings[index].Members = slices.CompactFunc(members, func(a, b raft.Member) bool { return a.PeerAddress == b.PeerAddress })
+}
+
+// saveSightings records the clusters of a round, and saves them with those of the callers.
+func (d *Discovery) saveSightings(o *observations) error {
+	d.mutex.Lock()
+	for _, isConfirmed := range []bool{false, true} {
+		for _, remote := range o.listMembers() {
+			if remote.IsConfirmed == isConfirmed {
+				d.recordSighting(remote)
+			}
+		}
+	}
+	sightings := slices.Clone(d.sightings)
+	d.mutex.Unlock()
+	isSame := func(a, b raft.Sighting) bool { return a.ClusterID == b.ClusterID && slices.Equal(a.Members, b.Members) }
+	if slices.EqualFunc(sightings, d.savedSightings, isSame) {
+		return nil
+	}
+	if err := d.options.SaveSightings(sightings); err != nil {
+		return fmt.Errorf("save %s: %w", d.options.SightingsPath, err)
+	}
+	d.savedSightings = sightings
+	return nil
+}
+
+func (d *Discovery) listOwnSightings() (announced []announcedSighting) {
+	if former := d.options.FormerCluster; len(former.Members) > 0 {
+		announced = append(announced, announcedSighting{former, d.options.FormerClusterPath})
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, sighting := range d.sightings {
+		announced = append(announced, announcedSighting{sighting, d.options.SightingsPath})
+	}
+	return announced
+}
+
+// querySightedMembers follows the sightings of this replica and of each responder, until it finds an established cluster.
+func (d *Discovery) querySightedMembers(o *observations) {
+	for !slices.ContainsFunc(o.listMembers(), hello.isEstablished) {
+		var members raft.Membership
+		for _, sender := range append(o.listResponses(), d.BuildHello()) {
+			for _, sighting := range sender.Sightings {
+				members = append(members, sighting.Members...)
+			}
+		}
+		addresses := o.listUnqueriedAddresses(members, d.options.PeerAddress)
+		if len(addresses) == 0 {
+			return
+		}
+		d.queryAddresses(o, addresses, false)
+	}
+}
+
+// checkSightings returns an error while a cluster that this replica or a responder has seen may exist.
+// No cluster in o may be established.
+func (d *Discovery) checkSightings(o *observations) error {
+	for _, sender := range slices.Insert(o.listResponses(), 0, d.BuildHello()) {
+		for _, sighting := range sender.Sightings {
+			advice := fmt.Sprintf("To start an empty cluster instead, stop %s and remove its file %s", sender.Name, sighting.Path)
+			if len(sighting.Members) == 0 {
+				return fmt.Errorf("%s has seen a cluster whose members are unknown: start them. %s", sender.Name, advice)
+			}
+			for _, member := range sighting.Members {
+				address := netaddr.StripScheme(member.PeerAddress)
+				response, hasResponse := o.responses[address]
+				if address != d.options.PeerAddress && (!hasResponse || (response.ClusterID == 0 && response.HasData)) {
+					return fmt.Errorf("%s (%s) was a member of cluster %x, which %s has seen, and may hold its data: start it. %s",
+						member.Name, address, sighting.ClusterID, sender.Name, advice)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// omitUnestablishedClusters prefers an established cluster to one that formed while it was unreachable.
+// The first election of a cluster needs every member, so one that this replica does not join never serves.
+func (o *observations) omitUnestablishedClusters() {
+	isEstablished := map[uint64]bool{}
+	for _, remote := range o.listMembers() {
+		if remote.isEstablished() {
+			isEstablished[remote.ClusterID] = true
+		}
+	}
+	o.keepClusters(isEstablished)
+}

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/test/cluster"
+)
+
+func setSeeds(replica *cluster.Replica, seeds string) {
+	replica.Arguments[slices.Index(replica.Arguments, "--cluster")+1] = seeds
+}
+
+func requireRefusedStart(t *testing.T, replica *cluster.Replica, expectedText string) {
+	t.Helper()
+	replica.Start()
+	replica.WaitForLog(expectedText)
+	if exitCode := replica.WaitForExit(); exitCode == 0 {
+		t.Fatalf("%s exited with 0, expected a failure", replica.Name)
+	}
+}
+
+// n1 and n2 have only each other as seeds, and n3 and n4 hold the data.
+func TestWaitingReplicasRememberClusterAcrossReboot(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 4})
+	putValue(t, c.NewClient(), "key", "value")
+	for _, replica := range c.Replicas {
+		requireValue(t, replica.NewClient(), "key", "value")
+	}
+	killAll(c)
+	waiting := c.Replicas[:2]
+	c.Replicas[2].Start()
+	for _, replica := range waiting {
+		replica.WipeDisk()
+		replica.RemoveWitness()
+		setSeeds(replica, strings.Join(strings.Split(c.FormatSeeds(), ",")[:2], ","))
+	}
+	for _, replica := range waiting {
+		replica.Start()
+		waitForReadinessText(t, replica, "no peer has a quorum")
+		replica.Kill()
+	}
+	c.Replicas[2].Kill()
+	for _, replica := range waiting {
+		replica.Start()
+	}
+	waitForReadinessText(t, waiting[0], "seen-clusters.json")
+	c.StartAll()
+	requireValue(t, waiting[0].NewClient(), "key", "value")
+}
+
+func waitForReadinessText(t *testing.T, replica *cluster.Replica, expectedText string) {
+	t.Helper()
+	cluster.WaitUntil(t, replica.Name+" waits with "+expectedText, func() error {
+		if err := replica.CheckReady(); err == nil || !strings.Contains(err.Error(), expectedText) {
+			return fmt.Errorf("readiness check gave %w", err)
+		}
+		return nil
+	})
+}
+
+func TestSeedsThatContradictDataAreRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ReplicaCount: 2})
+	first := c.Replicas[0]
+	ownSeed := first.Name + "=" + first.PeerAddress
+	setSeeds(first, ownSeed)
+	first.Start()
+	first.WaitUntilReady()
+	first.Kill()
+	setSeeds(first, c.FormatSeeds())
+	requireRefusedStart(t, first, "belongs to a cluster of only n1")
+
+	first.WipeDisk()
+	c.StartAll()
+	first.Kill()
+	setSeeds(first, ownSeed)
+	requireRefusedStart(t, first, "pass --cluster "+c.FormatSeeds())
+}
