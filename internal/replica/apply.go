@@ -249,6 +249,7 @@ func (a *applyStage) publishApplied() {
 		return read.position <= a.position.Index
 	})
 	a.notifySubscribers()
+	a.proposeMemoryLimits()
 	if a.machine.GetStore().GetSizes().HistoryBytes > a.config.HistoryBytes+a.config.MaxHistoryExcessBytes {
 		a.proposeCompaction()
 	}
@@ -270,20 +271,32 @@ func (a *applyStage) notifySubscribers() {
 	}
 }
 
-// compactionWaiter keeps one automatic compaction in flight.
+// compactionWaiter keeps one automatic compaction, or one change of the limits, in flight.
 type compactionWaiter struct{ isPending atomic.Bool }
 
 func (w *compactionWaiter) CompleteProposal(*fsm.Result) { w.isPending.Store(false) }
 
 func (a *applyStage) proposeCompaction() {
-	waiter := &a.compaction
-	if waiter.isPending.Load() || !a.isLeader() {
+	if !a.compaction.isPending.Load() && a.isLeader() {
+		a.proposeMaintenance(a.machine.BuildCompactionCommand(a.config.HistoryBytes))
+	}
+}
+
+func (a *applyStage) proposeMemoryLimits() {
+	if a.config.QuotaBytes > 0 && !a.compaction.isPending.Load() && a.isLeader() {
+		limits := fsm.MemoryLimits{QuotaBytes: a.config.QuotaBytes, HistoryBytes: a.config.HistoryBytes}
+		a.proposeMaintenance(a.machine.BuildLimitsCommand(limits))
+	}
+}
+
+// proposeMaintenance does nothing if data is nil.
+func (a *applyStage) proposeMaintenance(data []byte) {
+	if data == nil {
 		return
 	}
-	if data := a.machine.BuildCompactionCommand(a.config.HistoryBytes); data != nil {
-		waiter.isPending.Store(true)
-		if a.submitSingle(newSingleCommand(appendCommand(nil, false, data), PriorityHigh, waiter)) != nil {
-			waiter.isPending.Store(false)
-		}
+	waiter := &a.compaction
+	waiter.isPending.Store(true)
+	if a.submitSingle(newSingleCommand(appendCommand(nil, false, data), PriorityHigh, waiter)) != nil {
+		waiter.isPending.Store(false)
 	}
 }

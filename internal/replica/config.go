@@ -72,6 +72,9 @@ type Config struct {
 	UseLeaderLease bool
 	// HistoryBytes is the budget that automatic compaction enforces.
 	HistoryBytes int64
+	// QuotaBytes is the limit of the data. If it is positive, the leader replicates it and HistoryBytes as
+	// fsm.MemoryLimits.
+	QuotaBytes int64
 	// MaxHistoryExcessBytes is the excess over HistoryBytes from which a compaction does not wait for the periodic task.
 	MaxHistoryExcessBytes int64
 	// SnapshotLogBytes is the WAL growth that triggers a snapshot, and so bounds the replay at restart.

@@ -28,7 +28,7 @@ type transfers struct {
 
 func (t *transfers) getStateBytes() int64 {
 	sizes := t.machine.GetStore().GetSizes()
-	return sizes.AllocatedBytes + max(t.machine.GetDataBytes()-sizes.LiveBytes, 0)
+	return sizes.AllocatedBytes + max(t.machine.GetDataBytes()-t.machine.GetReservedBytes()-sizes.LiveBytes, 0)
 }
 
 // fitsInMemory is also true if the present state is so small that dropping it would not help.

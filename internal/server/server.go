@@ -223,6 +223,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		MinServedVersion:      peer.MinClusterVersion,
 		UseLeaderLease:        s.config.UseLeaderLease,
 		HistoryBytes:          s.config.HistoryBytes,
+		QuotaBytes:            s.config.QuotaBytes,
 		MaxHistoryExcessBytes: s.config.getMaxHistoryExcessBytes(),
 		RetainedLogBytes:      s.config.getRetainedLogBytes(),
 		MaxInflightBytes:      s.config.getMaxInflightBytes(),

@@ -115,7 +115,8 @@ func TestQueuesBarriersAndCountersWorkOnEveryPath(t *testing.T) {
 // The items have the largest size, and fill the database.
 func TestWorkerEmptiesAQueueInAFullDatabase(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--quota", "2MiB"}})
+	// An item counts twice, for the copy that its claim makes.
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--quota", "3MiB"}})
 	host, _ := startTiers(c)
 	conn := dialWithoutRetries(t, host.ClientAddress)
 	caller := coordinationCaller{cpb.NewCoordinationClient(conn), t, newContext(t), conn, []byte("q")}

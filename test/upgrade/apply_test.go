@@ -28,6 +28,7 @@ const releasedVersion = fsm.VersionCoordination
 // version6Scenarios follow coordinationScenarios from cluster version 6.
 var version6Scenarios = []applyScenario{
 	{"tenures", (*logRecorder).applyTenureScenario},
+	{"copies", (*logRecorder).applyCopyScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

@@ -132,6 +132,13 @@ func (e *Executor) admitCommand(c *pendingCommand, checkErr error, current acces
 	if identityErr == access.ErrStateBehind { //nolint:errorlint // It is never wrapped.
 		err = identityErr
 	}
+	if err == nil && identityErr == nil {
+		err = e.checkQuota(c.kind, c.Body, identity)
+		if err != nil && c.kind == command.KindComplete && current != access.StateConfirmed {
+			// The local state may lack the job that the completion frees.
+			err = access.ErrStateBehind
+		}
+	}
 	return identity, cmp.Or(err, identityErr)
 }
 

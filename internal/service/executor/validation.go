@@ -12,7 +12,6 @@ import (
 
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/wire"
 )
 
@@ -21,7 +20,7 @@ func (e *Executor) checkWrite(kind command.Kind, message []byte) (write fsm.Writ
 	switch write = (fsm.Write{Kind: kind, Request: message}); kind {
 	case command.KindPut:
 		var request wire.PutRequest
-		if err = cmp.Or(request.Decode(message), e.checkQuota(message)); err == nil {
+		if err = request.Decode(message); err == nil {
 			write, err = e.node.Machine.PreparePut(&request, message)
 		}
 	case command.KindDelete:
@@ -45,7 +44,8 @@ func (e *Executor) checkWrite(kind command.Kind, message []byte) (write fsm.Writ
 	case command.KindLeaseRenew:
 		_, err = wire.DecodeInt(message, wire.LeaseIDField)
 	default:
-		write, err = e.checkCommand(kind, message)
+		// fsm.ErrUpgradeNotFinalized is final only after a barrier.
+		write, err = e.node.Machine.PrepareCoordination(kind, message)
 	}
 	return write, cmp.Or(err, e.CheckRequestSize(message))
 }
@@ -62,11 +62,8 @@ func (e *Executor) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSu
 	if err := request.CheckCompares(hasWrites); err != nil || !hasWrites {
 		return write, summary, err
 	}
-	if summary.PutCount > 0 {
-		if summary.PutCount+summary.DeleteCount > 1 {
-			err = request.CheckDuplicateKeys()
-		}
-		err = cmp.Or(err, e.checkQuota(message))
+	if summary.PutCount > 0 && summary.PutCount+summary.DeleteCount > 1 {
+		err = request.CheckDuplicateKeys()
 	}
 	err = cmp.Or(err, e.CheckRequestSize(message))
 	if err == nil && request.ExceedsDefaultLimit() {
@@ -97,22 +94,10 @@ func (e *Executor) checkRaisedLimit() error {
 	return nil
 }
 
-// checkQuota runs before proposing, so no alarm needs clearing: puts work again as soon as there is room.
-// Proposals in flight may exceed the quota by the size of the proposal queues.
-func (e *Executor) checkQuota(message []byte) error {
-	if e.node.IsOverQuota() && len(message) <= e.node.Options.RequestLimits.GetRequestBytes() {
-		return rpctypes.ErrGRPCNoSpace
-	}
-	return nil
-}
-
 // checkGrant decides the ID and the minimum TTL before proposing, because
 // neither randomness nor a replica's own configuration may influence apply.
 func (e *Executor) checkGrant(message []byte) ([]byte, error) {
 	id, ttlSeconds, err := wire.DecodeGrant(message)
-	if err == nil {
-		err = e.checkQuota(message)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -122,22 +107,6 @@ func (e *Executor) checkGrant(message []byte) ([]byte, error) {
 	minTTLSeconds := int64(math.Ceil(1.5 * e.node.Options.ElectionTimeout.Seconds()))
 	request := wire.AppendInt(make([]byte, 0, 32), wire.GrantTTLField, max(ttlSeconds, minTTLSeconds))
 	return wire.AppendInt(request, wire.GrantIDField, id), nil
-}
-
-// checkCommand validates the request of a batchrpc.Command. fsm.ErrUpgradeNotFinalized is final only after a barrier.
-func (e *Executor) checkCommand(kind command.Kind, request []byte) (fsm.Write, error) {
-	write, err := e.node.Machine.PrepareCoordination(kind, request)
-	addsData := batchrpc.Kind(kind).GetCommand().AddsData
-	if err == nil && (kind == command.KindClaim || kind == command.KindComplete) {
-		addsData = e.node.IsOverQuota() && e.node.Machine.AddsQueueData(write)
-	}
-	if err == nil && kind == command.KindArrive {
-		addsData = e.node.IsOverQuota() && e.node.Machine.AddsBarrierData(write)
-	}
-	if err == nil && addsData {
-		err = e.checkQuota(request)
-	}
-	return write, err
 }
 
 // isVersionRefusal reports whether err comes from the local cluster version, which may be out of date.

@@ -56,6 +56,7 @@ const (
 	KindAdd                               // coordinationpb.AddRequest
 	KindUpdateBinding                     // bindingpb.UpdateBindingRequest
 	KindOpenClientSession                 // the hashed secret (8 bytes); the response is a writesessionpb.OpenWriteSessionResponse
+	KindSetMemoryLimits                   // fsm.MemoryLimits, from the leader, without a caller. It needs cluster version 6
 	kindEnd
 )
 

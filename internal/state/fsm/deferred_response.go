@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -31,12 +33,14 @@ type DeferredResponse struct {
 	partialResponse []byte
 	isTxn           bool
 	scans           []deferredScan
+	// message is nil, or follows partialResponse in place of scans.
+	message proto.Message
 }
 
 // GetMemoryBytes estimates the memory of d, without the history that it retains.
 func (d *DeferredResponse) GetMemoryBytes() int {
 	const scanBytes = 256
-	byteCount := len(d.partialResponse)
+	byteCount := len(d.partialResponse) + proto.Size(d.message)
 	for index := range d.scans {
 		byteCount += scanBytes + len(d.scans[index].request.Key) + len(d.scans[index].request.End)
 	}
@@ -93,6 +97,8 @@ func (e *executor) appendScan(kind wire.OperationKind, source keySource, request
 		}
 	case wire.OperationDelete:
 		e.scanKeys(source, request.Key, request.End, (*executor).visitPreviousKey)
+	case operationJob:
+		e.appendDeferredJob(source, request.Key)
 	default:
 		e.evaluateRange(source, request)
 	}
@@ -100,11 +106,13 @@ func (e *executor) appendScan(kind wire.OperationKind, source keySource, request
 
 // takeDeferredResponse returns nil if the command that was just executed deferred no scan.
 func (e *executor) takeDeferredResponse() *DeferredResponse {
-	if len(e.deferredScans) == 0 {
+	if len(e.deferredScans) == 0 && e.deferredMessage == nil {
 		return nil
 	}
-	deferred := &DeferredResponse{bytes.Clone(e.response), e.operationCount > 0, e.deferredScans}
+	isTxn := len(e.deferredScans) > 0 && e.deferredScans[0].operationNumber > 0
+	deferred := &DeferredResponse{bytes.Clone(e.response), isTxn, e.deferredScans, e.deferredMessage}
 	e.deferredScans = nil
+	e.deferredMessage = nil
 	return deferred
 }
 
@@ -117,6 +125,9 @@ func (q *Query) ReadDeferredResponse(deferred *DeferredResponse, budget Budget) 
 		e.completeTxn(deferred.partialResponse)
 	} else {
 		e.completeOperation(deferred.partialResponse)
+	}
+	if deferred.message != nil && e.reserveResponse(proto.Size(deferred.message)) {
+		e.appendMessageFields(deferred.message)
 	}
 	e.deferredScans = nil
 	return e.finishRead(nil)

@@ -74,6 +74,20 @@
 // change since R, unless R is compacted. The response of a costly write can be delayed by up to 250 ms, to leave time
 // for others.
 //
+// # Copies
+//
+// A grant copies an item into its worker's key, and a transfer, a mark or a Lock call writes stored values again. The
+// quota reserves the copy of each unclaimed item. From cluster version 6 the leader replicates its --quota and
+// --history-size, and apply enforces them:
+//
+//   - It compacts the history itself once copies take that past its size by an eighth, but 1 to 64 MiB. It checks each
+//     time that it has copied as much, and completes a pending large delete first.
+//   - After an entry has copied 16 MiB, its further grants wait for later entries, and its further commands that copy
+//     large values fail with `too many requests`.
+//   - AcquireAll and AcquireAny store no more than their requests while the keys and values exceed the quota.
+//
+// At version 5, admission charges each command for the largest value that it may copy.
+//
 // # Large deletes
 //
 // A delete of any size is visible at once and atomically. Above 1,024 keys it completes in the background. Such a

@@ -54,11 +54,12 @@ func (m *Machine) PreparePut(request *wire.PutRequest, message []byte) (Write, e
 
 // PrepareDelete is PreparePut for a DeleteRangeRequest.
 func (m *Machine) PrepareDelete(request *wire.DeleteRequest, message []byte) (Write, error) {
+	copyCost := m.estimateKeyCopy(request.Key)
 	if len(request.End) == 0 {
-		return Write{Kind: command.KindDelete, Request: message, Cost: operationCost}, nil
+		return Write{Kind: command.KindDelete, Request: message, Cost: operationCost + copyCost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{Kind: command.KindDelete, Request: message, Cost: e.estimateDelete(request)})
+	return m.finishEstimate(e, Write{Kind: command.KindDelete, Request: message, Cost: e.estimateDelete(request) + copyCost})
 }
 
 // PrepareTxn is PreparePut for a TxnRequest.
@@ -68,13 +69,15 @@ func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, e
 		if request.ElementCount > 2*wire.MaxTxnOperations && m.store.HasPendingDeletion() {
 			cost *= hiddenKeyCostFactor
 		}
+		cost += m.estimateTxnCopy(request)
 		if split, operation := command.SplitConditionalWrite(request, message); split.Kind != 0 {
 			return Write{Kind: command.KindConditionalWrite, Request: operation, Cost: cost, condition: split}, nil
 		}
 		return Write{Kind: command.KindTxn, Request: message, Cost: cost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{Kind: command.KindTxn, Request: message, Cost: e.estimateTxn(request)})
+	cost := e.estimateTxn(request) + m.estimateTxnCopy(request)
+	return m.finishEstimate(e, Write{Kind: command.KindTxn, Request: message, Cost: cost})
 }
 
 // PrepareRevoke is PreparePut for a LeaseRevokeRequest.
@@ -82,6 +85,7 @@ func (m *Machine) PrepareRevoke(message []byte) (Write, error) {
 	id, err := wire.DecodeInt(message, wire.LeaseIDField)
 	published, _ := m.leaseCosts.Load(id)
 	cost, _ := published.(Cost)
+	cost += m.estimateRevokeCopy()
 	return Write{Kind: command.KindLeaseRevoke, Request: message, Cost: cost + leaseCostResolution/2}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
@@ -75,6 +76,8 @@ type executor struct {
 	// operationCount is the number of ranges, puts and deletes that the command has started.
 	operationCount int
 	deferredScans  []deferredScan
+	// deferredMessage is nil, or holds the remaining fields of the command's response.
+	deferredMessage proto.Message
 
 	// The state of scanKeys. scanVisitor is bound once, because a closure that is passed through keySource is allocated.
 	scanVisitor func(kv.KeyValue) bool

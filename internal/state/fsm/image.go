@@ -213,6 +213,7 @@ func (m *Machine) restoreStore(
 	if err != nil {
 		return err
 	}
+	m.restoreCopySizes(contenders)
 	// The last transaction is a part of the former store, and would keep all of it alive.
 	m.executor.transaction = nil
 	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0

@@ -53,7 +53,7 @@ func NewTiedKeyError(key []byte) error {
 }
 
 // prepareJoin replaces the process's secret by its ID.
-func prepareJoin(message []byte) (Write, error) {
+func (m *Machine) prepareJoin(message []byte) (Write, error) {
 	decoded, err := decodeCoordination(command.KindJoinLockCall, message)
 	if err != nil {
 		return Write{}, err
@@ -67,7 +67,8 @@ func prepareJoin(message []byte) (Write, error) {
 	request.ProcessId = processID[:]
 	request.ProcessSecret = nil
 	message, err = proto.Marshal(request)
-	return Write{Kind: command.KindJoinLockCall, Request: message, Cost: coordinationCost}, err
+	cost := coordinationCost + m.estimateNameCopy(request.Name)
+	return Write{Kind: command.KindJoinLockCall, Request: message, Cost: cost}, err
 }
 
 func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest) (proto.Message, error) {

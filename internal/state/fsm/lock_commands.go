@@ -2,7 +2,6 @@ package fsm
 
 import (
 	"cmp"
-	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -52,7 +51,7 @@ func (m *Machine) applyCoordination(c *command.Decoded) error {
 		return err
 	}
 	m.executor.appendHeader(m.store.GetRevision())
-	m.executor.appendMessageFields(response)
+	m.executor.appendOrDeferMessage(response)
 	return nil
 }
 
@@ -84,17 +83,6 @@ func (m *Machine) applyGeneratedCommand(c *command.Decoded) (proto.Message, erro
 		response, err = m.applyBindingUpdate(request)
 	}
 	return response, err
-}
-
-func (e *executor) appendMessageFields(message proto.Message) {
-	if !e.isResponding {
-		return
-	}
-	response, err := proto.MarshalOptions{}.MarshalAppend(e.response, message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	e.response = response
 }
 
 // checkEpoch returns the lease of a command, which is nil if it has ended. The epoch is part of the lease,

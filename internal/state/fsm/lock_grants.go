@@ -80,6 +80,9 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 	//nolint:intrange // A grant or the deletion of a waiter may append names.
 	for index := 0; index < len(m.touchedNames); index++ {
 		name := m.touchedNames[index]
+		if m.hasReachedCopyLimit() {
+			maxCost = 0
+		}
 		cost += m.advanceQueue(name, maxCost-cost)
 		switch waiter := m.findDueWaiter(name); {
 		case waiter == nil:
@@ -95,6 +98,7 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 	clear(m.touchedNames)
 	m.touchedNames = m.touchedNames[:0]
 	m.totalCost += cost
+	m.finishCopyStep()
 	return cost
 }
 

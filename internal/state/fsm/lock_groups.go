@@ -116,6 +116,9 @@ func (m *Machine) createMembers(
 	}
 	transaction.Commit()
 	m.locks.Groups.Join(members)
+	for index, member := range members {
+		m.copySizes.recordContender(member, puts[index].Value)
+	}
 	m.totalCost += contenderCost * Cost(len(members))
 	if state == kv.ContenderGranted {
 		m.countGrant(members[0])

@@ -28,23 +28,37 @@ func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write,
 	if isPrimitiveKind(kind) {
 		return m.preparePrimitive(kind, message)
 	}
+	write := Write{Kind: kind, Request: message, Cost: coordinationCost}
 	var err error
 	switch kind { //nolint:exhaustive // decodeCoordination decodes the other kinds.
 	case command.KindAcquire:
 		err = command.DecodeAcquire(new(wire.AcquireRequest), message)
 	case command.KindRelease:
-		err = command.DecodeRelease(new(wire.ReleaseRequest), message)
+		var request wire.ReleaseRequest
+		err = command.DecodeRelease(&request, message)
+		write.Cost += m.estimateKeyCopy(request.Key)
 	case command.KindAcquireAll:
-		_, shares, err := command.DecodeAcquireAll(message)
-		return Write{Kind: kind, Request: message, Cost: coordinationCost * Cost(len(shares))}, err
+		request, shares, err := command.DecodeAcquireAll(message)
+		// Each member stores the value.
+		write.Cost = Cost(len(shares)) * (coordinationCost + Cost(len(request.GetValue())/copiedBytesPerCost))
+		return write, err
 	case command.KindAcquireAny:
-		return prepareAcquireAny(message)
+		write, err = prepareAcquireAny(message)
+		// A request by set_id lacks the names, which are in the keys of the waiter and the holder, and in a value.
+		write.Cost += 3 * m.copySizes.maxKeyBytes.Load() / copiedBytesPerCost
 	case command.KindJoinLockCall:
-		return prepareJoin(message)
+		return m.prepareJoin(message)
 	default:
-		_, err = decodeCoordination(kind, message)
+		var request proto.Message
+		request, err = decodeCoordination(kind, message)
+		switch request := request.(type) {
+		case *coordinationpb.TransferRequest:
+			write.Cost += m.estimateKeyCopy(request.Key)
+		case *coordinationpb.BreakRequest:
+			write.Cost += m.estimateNameCopy(request.Name)
+		}
 	}
-	return Write{Kind: kind, Request: message, Cost: coordinationCost}, err
+	return write, err
 }
 
 // prepareAcquireAny adds the set's ID to a request with names, so that apply need not read them if it has the set.

@@ -42,7 +42,7 @@ const maxLockedCost Cost = 1024
 type Result struct {
 	// Response is the encoded etcd response. It is valid until the next command is applied.
 	Response []byte
-	// Deferred replaces Response if a range or the previous values of a delete are too large
+	// Deferred replaces Response if a range, the previous values of a delete or a job are too large
 	// to be read by apply. The receiver must close it.
 	Deferred *DeferredResponse
 	// Err, if not nil, is a gRPC status error. The command then changed nothing.
@@ -61,6 +61,7 @@ type Machine struct {
 	origin    atomic.Pointer[Origin]
 	// leaseCosts maps the ID of each lease with many keys to the Cost of deleting them.
 	leaseCosts sync.Map
+	copySizes  copySizes
 
 	// Readers load the fields above for every request, and these for some.
 	_          cacheline.Padding
@@ -84,6 +85,7 @@ type Machine struct {
 	movedContenders map[mvcc.KeyID]struct{}
 	callers         callerTable
 	costBuckets     leakyBuckets
+	copyMeter       copyMeter
 	quotas          quota.Table
 
 	queues          *workqueue.Table
@@ -192,6 +194,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.logTime.Store(int64(logTime))
 	m.store.AdvanceTime(logTime - previous)
 	m.costBuckets.advanceTime(logTime - previous)
+	m.copyMeter = copyMeter{}
 	m.expireLeases(previous, logTime)
 	m.advanceQueueSweep(previous, logTime)
 	m.advanceLocks(previous, logTime)
@@ -274,6 +277,7 @@ func (m *Machine) applyCommand(c *command.Decoded, result *Result) {
 	m.executor.operationCount, m.executor.deletions.KeyCount = 0, 0
 	err := m.executeCommand(c)
 	revision := m.store.GetRevision()
+	m.finishCommandCopies(c)
 	if len(m.touchedNames) > 0 {
 		m.grantTouchedNames()
 	}
@@ -298,6 +302,8 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 		return wire.ErrMalformed
 	case c.Kind == command.KindAutoCompact:
 		return m.applyCompact(c.Request)
+	case c.Kind == command.KindSetMemoryLimits:
+		return m.applyMemoryLimits(c.Request)
 	case c.Kind == command.KindRaiseVersion:
 		return m.applyRaiseVersion(c.Request)
 	case c.Kind == command.KindLeaveLockCalls:

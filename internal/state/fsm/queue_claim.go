@@ -70,30 +70,24 @@ func (m *Machine) estimateCompletion(message []byte) (Cost, error) {
 		return 0, err
 	}
 	e := estimator{store: m.store}
-	cost := 2*coordinationCost + e.estimateTxn(&request.Txn)
+	cost := 2*coordinationCost + e.estimateTxn(&request.Txn) + m.estimateTxnCopy(&request.Txn)
 	if e.view != nil {
 		e.view.Close()
 	}
 	return min(cost, MaxWriteCost) + Cost(e.slotCount/slotsPerCost), e.err
 }
 
-// AddsQueueData reports whether the database quota applies to write, a valid Claim or Complete. It does not apply to
-// the calls that empty a queue: a Claim while that has an item, and a Complete without a put.
-// Any goroutine may call it.
-func (m *Machine) AddsQueueData(write Write) bool {
-	if write.Kind == command.KindComplete {
-		var request wire.CompleteRequest
-		return request.Decode(write.Request) != nil || request.Txn.SummarizeOperations().PutCount > 0
-	}
+// HasItemsForClaim reports whether the queue of claim, a valid ClaimRequest, has an item. Any goroutine may call it.
+func (m *Machine) HasItemsForClaim(claim []byte) bool {
 	var request wire.AcquireRequest
-	_ = request.Decode(write.Request) // It is valid.
+	_ = request.Decode(claim) // It is valid.
 	start := workqueue.AppendItemKey(nil, request.Name, nil)
 	end := bytes.Clone(start)
 	end[len(end)-1]++
 	// The current revision is always readable.
 	view, _ := m.store.OpenView(0)
 	defer view.Close()
-	return view.Count(start, end) == 0
+	return view.Count(start, end) > 0
 }
 
 func (m *Machine) applyClaim(c *command.Decoded) error {
@@ -139,7 +133,12 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 		return err
 	}
 	item, record := m.findClaimableItem(request.Name)
-	if item == nil {
+	if item != nil && m.mustDelayGrant(&record) {
+		if request.IsOnlyIfFree {
+			return rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		item = nil
+	} else if item == nil {
 		if request.IsOnlyIfFree {
 			return nil
 		}
@@ -151,6 +150,11 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 	m.beginLossRevision(target, m.store.GetRevision())
 	m.createWorker(put, newWorkerOrigin(c, request.ChecksLossRevision), item, &record)
 	return nil
+}
+
+// mustDelayGrant reports whether a new worker waits for a later entry to copy item.
+func (m *Machine) mustDelayGrant(item *kv.KeyValue) bool {
+	return len(item.Value) > freeCopyBytesPerStep && m.hasReachedCopyLimit()
 }
 
 func newWorkerOrigin(c *command.Decoded, checksLoss bool) coord.Origin {
@@ -201,7 +205,7 @@ func (m *Machine) appendWorker(key []byte) {
 		return
 	}
 	if _, isJob := wire.DecodeJob(record.Value); isJob {
-		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, record.Value)
+		e.appendOrDeferJob(key, record.Value)
 	}
 }
 
@@ -318,5 +322,8 @@ func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target 
 		return
 	}
 	item, record := m.findClaimableItem(worker.GetName())
+	if m.mustDelayGrant(&record) {
+		item = nil
+	}
 	m.createWorker(put, newWorkerOrigin(c, worker.ChecksLoss), item, &record)
 }

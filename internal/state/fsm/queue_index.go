@@ -66,13 +66,14 @@ func (m *Machine) forgetLeasedItems() {
 	}
 }
 
-// recordItemOverwrite follows a put that has replaced previous, which may be any key.
-func (m *Machine) recordItemOverwrite(previous *kv.KeyValue) {
+// recordItemOverwrite follows a put of value that has replaced previous, which may be any key.
+func (m *Machine) recordItemOverwrite(previous *kv.KeyValue, value []byte) {
 	name, entry := m.queues.FindItem(previous.Key)
 	if entry == nil || entry.Revision != previous.CreateRevision {
 		return
 	}
 	changed := *entry
+	changed.SetItemSize(len(previous.Key) + len(value))
 	// The writer of the value need not have the submitter's permission for the dead-letter prefix.
 	changed.Policy = &workqueue.Policy{MaxAttempts: entry.Policy.MaxAttempts}
 	if entry.State == workqueue.StateClaimed {

@@ -235,6 +235,7 @@ func (m *Machine) executeSubmission(request *wire.SubmitRequest, policy *workque
 			State: workqueue.StateReady,
 		}
 		entry := &workqueue.Entry{Position: position, ItemKey: string(put.Key), Policy: policy}
+		entry.SetItemSize(len(put.Key) + len(put.Value))
 		if len(request.Items) == 1 && len(m.touchedNames) == 0 && m.queues.HasIdleWorker(request.Name) {
 			m.primitives.submittedItem = entry
 		} else {

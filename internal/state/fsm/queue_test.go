@@ -230,8 +230,8 @@ func TestWorkersEmptyAQueueThatHasFilledItsQuota(t *testing.T) {
 	m := newLockMachine(t)
 	m.applyRequest(buildSubmit("q", "x"))
 	m.setPrefixLimit("q/", 1)
-	claimWrite := Write{Kind: command.KindClaim, Request: marshalMessage(t, buildClaim("q", 1))}
-	requireEqual(t, "AddsQueueData with an item", m.AddsQueueData(claimWrite), false)
+	encodedClaim := marshalMessage(t, buildClaim("q", 1))
+	requireEqual(t, "HasItemsForClaim with an item", m.HasItemsForClaim(encodedClaim), true)
 	requireQuotaError := func(request proto.Message) {
 		var result Result
 		m.Apply(m.buildCommand(request), &result)
@@ -243,7 +243,7 @@ func TestWorkersEmptyAQueueThatHasFilledItsQuota(t *testing.T) {
 	m.applyRequest(buildComplete(claim.Contender, claim.Job.ItemRevision))
 	requireEqual(t, "the used bytes", m.ListQuotas()[0].UsedBytes, 0)
 	requireQuotaError(buildClaim("q", 1))
-	requireEqual(t, "AddsQueueData without an item", m.AddsQueueData(claimWrite), true)
+	requireEqual(t, "HasItemsForClaim without an item", m.HasItemsForClaim(encodedClaim), false)
 }
 
 func TestDeletionOfAllItemsEmptiesTheQueueAtOnce(t *testing.T) {

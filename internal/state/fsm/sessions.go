@@ -96,7 +96,7 @@ func (m *Machine) appendOutcome(buffer []byte, result *Result) []byte {
 		return wire.AppendStatus(buffer, result.Err)
 	case result.Deferred == nil && len(result.Response) <= session.MaxOutcomeBytes:
 		return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
-	case result.Deferred != nil && m.GetVersion() >= VersionQuotas:
+	case result.Deferred != nil && result.Deferred.isStorable(m.GetVersion()):
 		// A partial response alone can have MaxOutcomeBytes.
 		const maxBytes = 4 * session.MaxOutcomeBytes
 		buffer = binary.AppendUvarint(append(buffer, deferredOutcomeMarker), uint64(result.Revision))

@@ -112,7 +112,7 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	}
 	e.machine.accountForPut(request, &previous)
 	if previous.Version != 0 && !e.machine.queues.IsEmpty() {
-		e.machine.recordItemOverwrite(&previous)
+		e.machine.recordItemOverwrite(&previous, request.Value)
 	}
 	if previous.Lease != request.Lease {
 		e.machine.indexPlainPut(&previous, request)
@@ -127,6 +127,7 @@ func (e *executor) executePut(request *wire.PutRequest) {
 
 // accountForPut updates the quotas and the keys of leases after request has replaced previous, which may be absent.
 func (m *Machine) accountForPut(request *wire.PutRequest, previous *kv.KeyValue) {
+	m.meterPut(request)
 	if !m.quotas.IsEmpty() {
 		m.quotas.RecordGrowth(request.Key, getGrowthBytes(request, previous))
 	}

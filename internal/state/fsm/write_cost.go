@@ -74,6 +74,12 @@ func (m *Machine) applyLimitedWrite(c *command.Decoded) (err error) {
 	if m.GetVersion() == VersionInitial {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
+	copyLimit, copyRefusal := m.getCopyCostLimit(c)
+	if copyRefusal != nil && c.Kind == command.KindBreak {
+		// Its mark is not planned, so no limit would stop it.
+		return copyRefusal
+	}
+	limit = min(limit, copyLimit)
 	e.remainingCost, e.unusedWriteCost, e.quotaCountCost = limit, limit, 0
 	m.quotas.BeginCommand()
 	switch {
@@ -94,6 +100,8 @@ func (m *Machine) applyLimitedWrite(c *command.Decoded) (err error) {
 	switch {
 	case e.unusedWriteCost >= 0:
 		return err
+	case copyRefusal != nil:
+		return copyRefusal
 	case limit < MaxWriteCost:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
@@ -106,7 +114,11 @@ func (e *executor) endPlanning() {
 }
 
 // leakyBuckets is the log time that must pass to pay for recent work. It is replicated state.
-type leakyBuckets struct{ expiry, overrun time.Duration }
+type leakyBuckets struct {
+	expiry, overrun time.Duration
+	// copies is emptied by a check of the history instead.
+	copies copyBucket
+}
 
 func (d *leakyBuckets) advanceTime(elapsed time.Duration) {
 	d.expiry, d.overrun = max(d.expiry-elapsed, 0), max(d.overrun-elapsed, 0)
@@ -117,13 +129,14 @@ func (d *leakyBuckets) getFreeOverrunCost() Cost {
 }
 
 func (d *leakyBuckets) encodeLevels() []byte {
-	return wire.AppendInt(wire.AppendInt(nil, 1, int64(d.expiry)), 2, int64(d.overrun))
+	return d.copies.appendFields(wire.AppendInt(wire.AppendInt(nil, 1, int64(d.expiry)), 2, int64(d.overrun)))
 }
 
 func decodeLeakyBuckets(data []byte) (leakyBuckets, error) {
 	expiry, _ := wire.DecodeInt(data, 1)
-	overrun, err := wire.DecodeInt(data, 2)
-	return leakyBuckets{time.Duration(expiry), time.Duration(overrun)}, err
+	overrun, _ := wire.DecodeInt(data, 2)
+	copies, err := decodeCopyBucket(data)
+	return leakyBuckets{time.Duration(expiry), time.Duration(overrun), copies}, err
 }
 
 // hasUnchargedWork reports whether c may take long without a Cost.

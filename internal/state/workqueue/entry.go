@@ -62,6 +62,8 @@ type Entry struct {
 	AttemptCount int32
 	// IsOverwritten means that a put has replaced the item during the current claim.
 	IsOverwritten bool
+	// itemSizeUnits is neither encoded nor hashed: see SetItemSize.
+	itemSizeUnits uint16
 }
 
 // isBefore orders workers by their tokens, and other items by priority and then age.

@@ -27,6 +27,7 @@ type entrySet struct {
 type totals struct {
 	count     int64
 	byteCount int64
+	itemBytes int64
 	hash      uint64
 }
 
@@ -51,6 +52,7 @@ type Table struct {
 	probe  Entry
 
 	entryCounts [stateCount]atomic.Int64
+	itemBytes   [stateCount]atomic.Int64
 	byteCount   atomic.Int64
 }
 
@@ -76,6 +78,7 @@ func (t *Table) clearState() {
 	t.hash = 0
 	for state := range t.entryCounts {
 		t.entryCounts[state].Store(0)
+		t.itemBytes[state].Store(0)
 	}
 	t.byteCount.Store(0)
 }
@@ -160,7 +163,8 @@ func (t *Table) removeEntry(owner *queue, entry *Entry) {
 
 // getTotals follows the insertion of e.
 func (e *Entry) getTotals() totals {
-	return totals{count: 1, byteCount: entryBytes + int64(len(e.ItemKey)+len(e.WorkerKey)), hash: e.hash}
+	byteCount := entryBytes + int64(len(e.ItemKey)+len(e.WorkerKey))
+	return totals{count: 1, byteCount: byteCount, itemBytes: e.getItemBytes(), hash: e.hash}
 }
 
 func (t *Table) addTotals(owner *queue, state State, change totals, sign int64) {
@@ -171,6 +175,10 @@ func (t *Table) addTotals(owner *queue, state State, change totals, sign int64) 
 	t.entryCounts[state].Add(sign * change.count)
 	t.byteCount.Add(sign * change.byteCount)
 	t.hash += uint64(sign) * change.hash
+	if change.itemBytes != 0 {
+		set.itemBytes += sign * change.itemBytes
+		t.itemBytes[state].Add(sign * change.itemBytes)
+	}
 }
 
 func (t *Table) removeIfEmpty(owner *queue) {
@@ -263,8 +271,8 @@ func buildStatus(getCount func(State) int64) Status {
 	return Status{getCount(StateReady) + getCount(StateExhausted), getCount(StateClaimed), getCount(StateWaiting)}
 }
 
-// GetBytes estimates the memory of the table. It may be called on any goroutine.
-func (t *Table) GetBytes() int64 { return t.byteCount.Load() }
+// GetBytes estimates the memory of the table, and adds GetReservedBytes. It may be called on any goroutine.
+func (t *Table) GetBytes() int64 { return t.byteCount.Load() + t.GetReservedBytes() }
 
 // GetHash returns a hash of the table's content, which is 0 without an entry or a sweep.
 func (t *Table) GetHash() uint64 {

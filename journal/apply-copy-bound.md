@@ -1,0 +1,39 @@
+# Small requests made apply copy large values until all replicas died
+
+**Found by** testers (models) that wrote none of the code, in release 0.5.
+
+**How it showed.** Workers of a queue with items of 1 MiB stopped together, or a client sent a burst of `Transfer`, `Lock`, `AcquireAll` or `AcquireAny` calls beside large stored values. All replicas ran out of memory. The entries were committed, so each restart died in their replay.
+
+**Cause.** Admission estimated a command from its request, but apply copies stored values: each grant of a job, each rewrite of a contender, a group's value once per name. Gigabytes of writes entered the log ahead of the next compaction, which is a later entry. Large responses were built in apply too.
+
+## Fix
+
+Apply meters every put (`fsm/memory_bound.go`), so no command needs an estimate. From cluster version 6:
+
+- The leader replicates its `--quota` and `--history-size`. It already decided the compactions.
+- Each time that the copies reach an eighth of the history's size, apply compacts by itself if the history is that far past its limit, and releases the memory at once. A replay, an archiver and a standby do the same.
+- An entry copies about 16 MiB. Further grants join the backlog, and further large rewrites are refused. Watches release their views only between entries, so one entry of 5,000 transfers would otherwise retain everything despite the compaction.
+- `AcquireAll` and `AcquireAny` create no more than their requests while the store exceeds the quota.
+
+At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, because the tables belong to apply. A revocation is charged for the largest of any name.
+
+A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery.
+
+## Rejected and failed
+
+| Option | Why not |
+|---|---|
+| Estimates for the five commands that were found | A worker that waits when its `Release` is estimated has a job when that is applied. Expiry has no request at all |
+| A bucket of bytes that refills with log time | It caps the rate of large jobs, and bounds nothing while the leader's apply lags or its compaction is not committed |
+| Compacting by a replicated count of copied bytes alone | It needs no exact size of the history, but allows the old history plus as much again |
+| Checking the history's size after every command | That size excludes a pending range delete, and so differs between replicas. A check must complete the delete first |
+| Reclaiming only while `getReclamationBacklog` is above 1 (built) | That measure has the resolution of 1,023 events, and was 0 beside megabytes of compacted copies. The test found it |
+| One `ReclaimMemory` per 64 KiB of copies (built) | Events expire in order, so 2,000 old tombstones kept the large records behind them in memory. The test found that too |
+
+## Cost
+
+A check completes a pending large delete in one step, at about 0.4 µs per key by the store's own estimate. That needs copies of an eighth of the history's size while the delete is pending. At version 5, commands on a name that has once had a large value are admitted like writes of that size, until the replica restarts. `journal/queue-item-reservation.md` has the benchmarks.
+
+## Tests
+
+`TestBurstOfCopiesKeepsTheHistoryWithinItsLimit`, `TestExpiryOfManyWorkersKeepsTheHistoryWithinItsLimit`, `TestClaimsBeyondTheCopyLimitOfAnEntryWaitForLaterEntries`, `TestBurstOfLargeContendersStopsAtTheQuota`, `TestAdmissionChargesTheCopiesOfAnUnfinalizedCluster` and `TestApplyCopiesNoStoredValueIntoAResponse`.
