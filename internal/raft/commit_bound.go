@@ -7,6 +7,7 @@ package raft
 // neither campaigns nor receives a vote. Every log that may win holds all committed entries, so it is not below.
 type CommitBound struct {
 	// Index and Term identify the newest committed entry that is known to have changed the membership, or a later one.
+	// Without such a change, they identify the first committed entry.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
 	// CommitIndex is the leader's commit index when this replica began to catch up. It is
@@ -79,5 +80,10 @@ func (n *Node) contradictsCommitBound(m *Message) bool {
 func (n *Node) raiseCommitBoundFromLog() {
 	if n.log.getMembershipIndex() > n.commitBound.Index {
 		n.raiseCommitBound(n.log.findCommittedChange(n.commitIndex))
+	}
+	// Only a cluster that has never committed may elect from empty logs.
+	if n.commitBound.Index == 0 && n.commitIndex > 0 {
+		firstIndex := max(n.log.baseIndex, 1)
+		n.raiseCommitBound(CommitBound{Index: firstIndex, Term: n.log.getTerm(firstIndex)})
 	}
 }

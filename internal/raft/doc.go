@@ -80,7 +80,7 @@
 // # Recovery
 //
 // A start loads the snapshot and replays the WAL. It trims a torn last batch, and renames any other file that fails its
-// checksum to *.damaged. So it does with the data of another cluster. An intact log above four times the snapshot log
+// checksum to *.damaged. So it does with files that name another cluster. An intact log above four times the snapshot log
 // size is not loaded whole: the start applies its committed entries in parts, before it joins the cluster. A client's
 // value can look like a batch, so a batch counts only if it has the random ID of its log. Before any repair, a start
 // saves in `floor` that the disk was empty, damaged or behind its witness. Until a verification clears that, trust-disk
@@ -110,8 +110,9 @@
 // answers at the member's peer address, and refuses the other.
 //
 // A partial or old log ends in an earlier membership, which must not decide anything. So each replica keeps a commit
-// bound: the position of the newest committed membership change that it has heard of. Peers send it when they connect,
-// append and vote, and it is saved in the file `floor` before any entry. A log below the bound neither campaigns nor
+// bound: the position of the newest committed membership change that it has heard of, or else of the first committed
+// entry, so that a cluster that has committed never elects from empty logs. Peers send it when they connect, append and vote,
+// and it is saved in the file `floor` before any entry. A log below the bound neither campaigns nor
 // receives a vote, and a start waits 1 s for peers' bounds. A copy of the bound and the voters is kept beside the
 // witness, so it outlives the disk. A replica believes that it was removed only if the sender has applied more than it
 // has, up to the bound at least.

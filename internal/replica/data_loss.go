@@ -17,7 +17,7 @@ func (d *diskState) hasData() bool { return d.saved != nil || len(d.recovered.En
 
 // findDataLoss merges the present evidence into earlier, which a previous start has saved. witness may be nil.
 func (d *diskState) findDataLoss(earlier raft.DataLoss, witness wal.Witness) raft.DataLoss {
-	loss := raft.DataLoss{Reason: earlier.Reason, IsEmpty: earlier.IsEmpty || !d.hasData()}
+	loss := raft.DataLoss{Reason: earlier.Reason, IsEmpty: earlier.IsEmpty || !d.hasData() || d.recovered.HardState.Term == 0}
 	switch {
 	case d.damage != nil:
 		loss.Reason = d.damage.Error()
@@ -62,19 +62,31 @@ func (d *diskState) findMembership() raft.Membership {
 	return d.saved.Membership
 }
 
-// isOfOtherCluster detects the data that a replica had before it lost its identity file and joined another cluster.
+// listClusterIDs returns the distinct clusters that the WAL, the snapshot and the commit bound name.
+func (d *diskState) listClusterIDs() []uint64 {
+	clusterIDs := append([]uint64{d.record.ClusterID, d.snapshots.GetLoadedClusterID()}, d.recovered.ClusterIDs...)
+	slices.Sort(clusterIDs)
+	return slices.DeleteFunc(slices.Compact(clusterIDs), func(id uint64) bool { return id == 0 })
+}
+
+// isOfOtherCluster detects the files that a replica had in a former cluster, whether or not the others are current.
 // Raft would accept that log wherever its terms and indexes match. Cluster and member IDs are random.
 func (d *diskState) isOfOtherCluster(config *Config) bool {
-	if !d.hasData() {
+	if !d.hasData() && d.recovered.HardState.Term == 0 && len(d.recovered.ClusterIDs) == 0 {
 		return false
 	}
-	if d.record.ClusterID != 0 {
-		return d.record.ClusterID != config.ClusterID
+	if slices.ContainsFunc(d.listClusterIDs(), func(id uint64) bool { return id != config.ClusterID }) {
+		return true
 	}
+	if len(d.recovered.ClusterIDs) > 0 && (d.saved == nil || d.snapshots.GetLoadedClusterID() != 0) {
+		return false
+	}
+	// Releases up to 0.5 name no cluster. An own log without a shared member ends before this member's addition,
+	// so all its entries were committed without this member.
 	membership := d.findMembership()
 	return len(membership) > 0 && len(config.InitialMembership) > 0 && !slices.ContainsFunc(membership, func(member raft.Member) bool {
 		_, isShared := config.InitialMembership.FindMember(member.ID)
-		return isShared
+		return isShared || member.ID == config.MemberID
 	})
 }
 

@@ -36,6 +36,8 @@ func readDisk(config *Config) (*diskState, error) {
 	if disk.record, err = loadCommitBound(config); err != nil {
 		return nil, err
 	}
+	config.Snapshots.ClusterID = config.ClusterID
+	config.WAL.ClusterID = config.ClusterID
 	disk.snapshots, err = snapshot.Open(config.FS, filepath.Join(config.DataDirectory, SnapshotDirectoryName), config.Snapshots)
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot store: %w", err)
@@ -164,7 +166,7 @@ func (r *Replica) TrustDisk() error {
 
 // TrustDisk writes the witness of a stopped replica whose disk the operator knows to be current.
 func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, witness wal.Witness) (err error) {
-	config := &Config{FS: fileSystem, DataDirectory: dataDirectory, ClusterID: identity.ClusterID}
+	config := &Config{FS: fileSystem, DataDirectory: dataDirectory, ClusterID: identity.ClusterID, MemberID: identity.MemberID, InitialMembership: identity.Membership}
 	disk, err := readDisk(config)
 	if err != nil {
 		return err
@@ -174,7 +176,7 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 	if err := disk.checkDataLoss(dataDirectory, record.DataLoss, witness); err != nil {
 		return err
 	}
-	if config.InitialMembership = identity.Membership; disk.isOfOtherCluster(config) {
+	if disk.isOfOtherCluster(config) {
 		return fmt.Errorf("data directory %s %w: its WAL and snapshot belong to another cluster", dataDirectory, ErrDataLoss)
 	}
 	record.Verifications, record.IsTrusted = raft.CountVerification(record.Verifications, identity.MemberID), true
@@ -195,6 +197,10 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, witness wal.Witn
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
 	if !disk.hasData() {
 		return nil, errors.Join(fmt.Errorf("data directory %s holds no data", dataDirectory), disk.damage)
+	}
+	if clusterIDs := disk.listClusterIDs(); len(clusterIDs) > 1 {
+		return nil, fmt.Errorf("data directory %s has files of the clusters %x: keep only one cluster's %s, %s/ and %s/ in it",
+			dataDirectory, clusterIDs, commitBoundFileName, WALDirectoryName, SnapshotDirectoryName)
 	}
 	if err := disk.checkDataLoss(dataDirectory, disk.record.DataLoss, witness); err != nil && !acceptsDataLoss {
 		return nil, err

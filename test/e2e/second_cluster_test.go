@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -79,4 +82,19 @@ func TestSeedsThatContradictDataAreRefused(t *testing.T) {
 	first.Kill()
 	setSeeds(first, ownSeed)
 	requireRefusedStart(t, first, "pass --cluster "+c.FormatSeeds())
+}
+
+func TestReplicasWithoutLogsKeepTheirCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	replica := c.Replicas[0]
+	putValue(t, c.NewClient(), "key", "value")
+	replica.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "wal")))
+	replica.Start()
+	waitForReadinessText(t, replica, "lacks committed entries")
+	// A replica that takes itself for erased leaves its cluster after a second.
+	if output, err := c.RunQuorate("put", "key", "later", "--timeout", "3s"); err == nil {
+		t.Fatalf("put succeeded with %q, expected the cluster to wait", output)
+	}
 }

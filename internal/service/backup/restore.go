@@ -114,14 +114,14 @@ func RestoreState(
 	}
 	defer directory.Close()
 	return identity, directory.Populate(func() error {
-		snapshots, err := snapshot.Open(vfs.OS, filepath.Join(directory.Path, replica.SnapshotDirectoryName), snapshot.Options{})
+		snapshots, err := snapshot.Open(vfs.OS, filepath.Join(directory.Path, replica.SnapshotDirectoryName), snapshot.Options{ClusterID: identity.ClusterID})
 		if err != nil {
 			return err
 		}
 		if err := snapshots.Save(ctx, restored); err != nil {
 			return err
 		}
-		if err := createLog(directory.Path, restored.Position); err != nil {
+		if err := createLog(directory.Path, identity.ClusterID, restored.Position); err != nil {
 			return err
 		}
 		return directory.SaveIdentity(identity)
@@ -129,8 +129,8 @@ func RestoreState(
 }
 
 // createLog starts an empty WAL at position, because a snapshot without a log is evidence of data loss.
-func createLog(dataDirectory string, position raft.Position) error {
-	log, _, err := wal.Open(vfs.OS, filepath.Join(dataDirectory, replica.WALDirectoryName), wal.Options{}, position)
+func createLog(dataDirectory string, clusterID uint64, position raft.Position) error {
+	log, _, err := wal.Open(vfs.OS, filepath.Join(dataDirectory, replica.WALDirectoryName), wal.Options{ClusterID: clusterID}, position)
 	if err != nil {
 		return err
 	}

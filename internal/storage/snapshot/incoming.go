@@ -42,7 +42,7 @@ func (s *Store) Receive(r io.Reader, fitsInMemory func(totalBytes int64) bool) (
 	if s.observeLoad != nil && !incoming.IsOnDiskOnly {
 		s.observeLoad(totalBytes)
 	}
-	incoming.manifest = &description{stream.Position, stream.Membership, make([]blobInfo, len(stream.Blobs))}
+	incoming.manifest = &description{Position: stream.Position, Membership: stream.Membership, Blobs: make([]blobInfo, len(stream.Blobs))}
 	blobs, err := incoming.receiveBlobs(stream)
 	if err == nil {
 		err = stream.verifyTrailer()

@@ -109,6 +109,7 @@ func (s *Store) commitManifest(
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 		return err
 	}
+	manifest.ClusterID = s.clusterID
 	// After an error here either manifest may be the durable one, so the files of both stay.
 	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, manifestName), encodeHeader(manifestMagic, manifest)); err != nil {
 		return err

@@ -46,6 +46,8 @@ type description struct {
 	Position   raft.Position   `json:"position"`
 	Membership raft.Membership `json:"membership"`
 	Blobs      []blobInfo      `json:"blobs"`
+	// ClusterID is only in a manifest. Releases up to 0.5 omit and ignore it.
+	ClusterID uint64 `json:"clusterID,omitempty"`
 }
 
 // blobInfo has more than a length only in a manifest, and only if the blob is not empty.

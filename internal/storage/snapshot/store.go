@@ -30,6 +30,8 @@ const (
 
 // Options configures a store.
 type Options struct {
+	// ClusterID, if not 0, is saved with each snapshot.
+	ClusterID uint64
 	// BytesPerSecond is the lowest rate of a paced save. The default is 8 MiB/s.
 	BytesPerSecond int64
 	// MinimizesMemory makes every save run at full speed and with small buffers, because it keeps overwritten data in memory until it ends.
@@ -63,6 +65,7 @@ func makeChunkKeys(chunks [][]byte) []chunkKey {
 type Store struct {
 	fileSystem      vfs.FS
 	directory       string
+	clusterID       uint64
 	bytesPerSecond  int64
 	minimizesMemory bool
 	observeLoad     func(totalBytes int64)
@@ -78,7 +81,9 @@ type Store struct {
 	savedChunks map[chunkKey]blobInfo
 	// loadedFileNumbers holds the files of the snapshot that Load returned.
 	loadedFileNumbers map[uint64]bool
-	recycler          sourceRecycler
+	// loadedClusterID is that of the manifest that Load read.
+	loadedClusterID uint64
+	recycler        sourceRecycler
 }
 
 // Open returns the store in directory, which it creates if necessary.
@@ -94,7 +99,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	s := &Store{
 		fileSystem: fileSystem, directory: directory, minimizesMemory: options.MinimizesMemory, observeLoad: options.ObserveLoad,
 		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
-		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}}, progress: options.Progress,
+		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}}, progress: options.Progress, clusterID: options.ClusterID,
 	}
 	for _, name := range names {
 		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), parseFileNumber(name)))
@@ -134,6 +139,7 @@ func (s *Store) Load() (*Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", manifestPath, err)
 	}
+	s.loadedClusterID = manifest.ClusterID
 	if s.observeLoad != nil {
 		s.observeLoad(int64(manifest.countBlobBytes()))
 	}
@@ -151,6 +157,13 @@ func (s *Store) Load() (*Snapshot, error) {
 	s.recordSavedSnapshot(manifest, makeChunkKeys(blobs))
 	s.loadedFileNumbers = listFileNumbers(slices.Values(manifest.Blobs))
 	return manifest.buildSnapshot(blobs), nil
+}
+
+// GetLoadedClusterID returns the Options.ClusterID with which the result of Load was saved, or 0.
+func (s *Store) GetLoadedClusterID() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.loadedClusterID
 }
 
 func (s *Store) readBlob(blob *blobInfo) (_ []byte, err error) {

@@ -26,7 +26,13 @@ import (
 //	72      8      payload length
 //	80      8      XXH3 of the payload
 //	88      8      XXH3 of bytes 0 to 87
-//	96             payload, then zeros up to the block boundary
+//	96             payload
+//	        8      cluster ID
+//	        8      XXH3 of the cluster ID, with the header's checksum as the seed
+//	               zeros up to the block boundary
+//
+// The cluster ID and its checksum are absent if the last block has no room for them, and in the batches of releases
+// up to 0.5, which take them for padding.
 //
 // The payload is a series of entries: term (8), log time (8), type (1), data length (4), data.
 const (
@@ -35,6 +41,7 @@ const (
 	batchHeaderBytes = 96
 	entryHeaderBytes = 21
 	logIDBytes       = 8
+	trailerBytes     = 16
 )
 
 // ErrUnsupportedVersion means that the log was written in a format that this program cannot read.
@@ -49,6 +56,8 @@ type batch struct {
 	sequence      uint64
 	hardState     raft.HardState
 	firstIndex    uint64
+	// clusterID is 0 if the batch names no cluster.
+	clusterID uint64
 	// isReset means that the batch also drops the entries below firstIndex,
 	// and that entries[0] is a placeholder for a snapshot's position.
 	isReset bool
@@ -97,6 +106,24 @@ func encodeBatch(blocks []byte, b *batch) {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	binary.LittleEndian.PutUint64(blocks[len(header):], xxh3.Hash(header))
+	if trailer := blocks[batchHeaderBytes+len(payload):]; b.clusterID != 0 && len(trailer) >= trailerBytes {
+		binary.LittleEndian.PutUint64(trailer, b.clusterID)
+		binary.LittleEndian.PutUint64(trailer[8:], hashClusterID(blocks, trailer))
+	}
+}
+
+func hashClusterID(header, trailer []byte) uint64 {
+	return xxh3.HashSeed(trailer[:8], binary.LittleEndian.Uint64(header[88:]))
+}
+
+// decodeClusterID returns 0 unless the intact batch at the start of content has an intact trailer.
+func decodeClusterID(content []byte) uint64 {
+	payloadEnd := batchHeaderBytes + int(getPayloadBytes(content))
+	trailer := content[payloadEnd:min(vfs.RoundUpToBlock(payloadEnd), len(content))]
+	if len(trailer) < trailerBytes || binary.LittleEndian.Uint64(trailer[8:]) != hashClusterID(content, trailer) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(trailer)
 }
 
 // decodeHeader decodes the batch at the start of content, without its entries.

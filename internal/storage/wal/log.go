@@ -34,6 +34,8 @@ var errNotPrepared = errors.New("WAL is not prepared")
 
 // Options configures a log.
 type Options struct {
+	// ClusterID, if not 0, is saved with the batches.
+	ClusterID uint64
 	// SegmentBytes is the size to which segment files grow. The default is 32 MiB.
 	SegmentBytes int64
 	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
@@ -48,6 +50,7 @@ type Options struct {
 // The other methods may be called from any goroutine.
 type Log struct {
 	pool          *segmentPool
+	clusterID     uint64
 	diskID        [16]byte
 	sequence      atomic.Uint64
 	appendedBytes atomic.Int64
@@ -80,6 +83,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	}
 	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
+	l.clusterID = options.ClusterID
 	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
 	filter := dataFilter{minIndex: snapshotPosition.Index + 1, maxBytes: options.MaxRecoveredBytes}
@@ -333,6 +337,7 @@ func (l *Log) writeBatch(b *batch) error {
 // encodeNextBatch returns blocks that stay valid until the next call.
 func (l *Log) encodeNextBatch(b *batch, segmentNumber uint64, batchBytes int) []byte {
 	b.diskID, b.segmentNumber, b.sequence = l.diskID, segmentNumber, l.sequence.Load()+1
+	b.clusterID = l.clusterID
 	blocks := l.buffer
 	if batchBytes > maxRetainedBufferBytes {
 		blocks = vfs.AllocateBlocks(batchBytes)

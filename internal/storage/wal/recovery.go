@@ -25,6 +25,8 @@ type Recovered struct {
 	IsDamaged bool
 	// Damage describes what is missing, if IsDamaged.
 	Damage string
+	// ClusterIDs holds each Options.ClusterID that an intact batch names. Releases up to 0.5 wrote none.
+	ClusterIDs []uint64
 }
 
 // segmentScan is the decoded content of one segment file.
@@ -99,6 +101,7 @@ func scanSegment(reader *segmentReader, number uint64, filter *dataFilter) (segm
 		case err != nil:
 			offset += vfs.BlockBytes
 		case isNext && decodeEntries(content, &b):
+			b.clusterID = decodeClusterID(content)
 			scan.endOffset = offset + b.getEncodedBytes()
 			filter.detachData(&b)
 			scan.batches = append(scan.batches, scannedBatch{b, offset, scan.endOffset})
@@ -153,6 +156,7 @@ type replay struct {
 	index        logIndex
 	endOffset    int
 	segmentCount int
+	clusterIDs   []uint64
 }
 
 func replaySegments(scans []segmentScan) replay {
@@ -171,6 +175,9 @@ func replaySegments(scans []segmentScan) replay {
 		for index := range scan.batches {
 			b := &scan.batches[index].batch
 			r.observeHeader(b)
+			if b.clusterID != 0 && !slices.Contains(r.clusterIDs, b.clusterID) {
+				r.clusterIDs = append(r.clusterIDs, b.clusterID)
+			}
 			if r.lastBatch != nil && !b.isSuccessorOf(r.lastBatch) {
 				continue
 			}
@@ -234,6 +241,7 @@ func (r *replay) buildRecovered(snapshot raft.Position) (recovered Recovered, co
 		// The newest commit index is not taken: it may refer to entries that replaced part of the prefix.
 		recovered.HardState.Term, recovered.HardState.Vote = newest.hardState.Term, newest.hardState.Vote
 	}
+	recovered.ClusterIDs = r.clusterIDs
 	recovered.IsDamaged = recovered.Damage != ""
 	recovered.HardState.Commit = min(recovered.HardState.Commit, snapshot.Index+uint64(len(recovered.Entries)))
 	return recovered, containsSnapshot
