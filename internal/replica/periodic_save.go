@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 const (
@@ -17,13 +19,17 @@ const (
 	// a save, and the WAL, which holds the log since the start of the previous save, stays within four times the setting.
 	saveGrowthPercent = 75
 	maxSaveLagPercent = 125
+	// pinnedLogFactor times Config.SnapshotLogBytes bounds the log that a leader keeps for the receiver of a snapshot.
+	pinnedLogFactor = 16
 	// replayTimePerByte converts the estimated replay time to log volume, so that short but expensive commands cause saves too.
 	replayTimePerByte = 32 * time.Nanosecond
 )
 
-// ComputeRetainedWALBytes returns the wal.Options.RetainedBytes with which the WAL stays within the same limit as during saves.
-func ComputeRetainedWALBytes(snapshotLogBytes int64) int64 {
-	return 4 * max(snapshotLogBytes, minSaveUnitBytes)
+// ComputeWALLimits returns the options with which the WAL stays within the same limit as during saves,
+// and within the disk space that docs/configuration.md reserves while a follower receives a snapshot.
+func ComputeWALLimits(snapshotLogBytes int64) wal.Options {
+	snapshotLogBytes = min(snapshotLogBytes, math.MaxInt64/pinnedLogFactor)
+	return wal.Options{RetainedBytes: 4 * max(snapshotLogBytes, minSaveUnitBytes), PinnedBytes: pinnedLogFactor * snapshotLogBytes}
 }
 
 // logVolume holds running totals of three measures of the log. Each can be far above the others.

@@ -207,6 +207,8 @@ func (s *server) openReplica(identity raft.Identity) error {
 	snapshotOptions := snapshot.Options{
 		MinimizesMemory: s.config.hasSmallMemory(), ObserveLoad: s.prefaultForLoad, Progress: s.progress,
 	}
+	walOptions := replica.ComputeWALLimits(s.config.SnapshotLogBytes)
+	walOptions.MaxRecoveredBytes = s.config.getMaxRecoveredBytes()
 	s.replica, err = replica.Open(replica.Config{
 		ClusterID:             identity.ClusterID,
 		MemberID:              identity.MemberID,
@@ -229,7 +231,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		MaxInflightBytes:      s.config.getMaxInflightBytes(),
 		MaxPendingBytes:       s.config.getMaxPendingBytes(),
 		SnapshotLogBytes:      s.config.SnapshotLogBytes,
-		WAL:                   wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes), MaxRecoveredBytes: s.config.getMaxRecoveredBytes()},
+		WAL:                   walOptions,
 		Snapshots:             snapshotOptions,
 		MaxStateBytes:         s.config.getMaxStateBytes(),
 		ObserveSync:           s.syncLatency.Observe,

@@ -188,7 +188,10 @@ func (n *node) startProcess() {
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
 		MaxStateBytes: config.maxStateBytes,
-		WAL:           wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes, MaxRecoveredBytes: config.maxRecoveredBytes},
+		WAL: wal.Options{
+			SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes, PinnedBytes: 4 * config.snapshotLogBytes,
+			MaxRecoveredBytes: config.maxRecoveredBytes,
+		},
 	})
 	if err != nil || n.isDying {
 		n.handleFatalError(err)

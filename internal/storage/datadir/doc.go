@@ -14,8 +14,8 @@
 //   - snapshot/: The latest snapshot. Some of its files are hard links to log segments; a copy need not preserve the
 //     links.
 //
-// Reserve 16 times --snapshot-log-size plus 192 MiB for the WAL on every replica, which is 2.2 GiB by default; a
-// setting below 32 MiB counts as 32 MiB. The WAL usually stays within four times the setting plus 192 MiB, because
+// Reserve 16 times --snapshot-log-size plus 192 MiB for the WAL on every replica, and at least 320 MiB. That is
+// 2.2 GiB by default. The WAL usually stays within the larger of 320 MiB and four times the setting plus 192 MiB, because
 // writes slow down if a snapshot cannot keep up. A leader uses the rest for the log that is written while it rebuilds a
 // replica. If that does not suffice, the transfer starts again and the leader logs `sending a snapshot` once more:
 // raise the setting or lower the load.

@@ -104,15 +104,15 @@ func (x *logIndex) markObsolete(index uint64) {
 }
 
 // dropSegments drops obsolete segments until those before the last take at most retainedBytes, and returns their numbers.
-// A pinned segment is dropped only above pinnedRetentionFactor times retainedBytes.
-func (x *logIndex) dropSegments(retainedBytes int) (numbers []uint64) {
+// A pinned segment is dropped only above pinnedBytes.
+func (x *logIndex) dropSegments(retainedBytes, pinnedBytes int) (numbers []uint64) {
 	sealedBytes := 0
 	for _, segment := range x.segments[:len(x.segments)-1] {
 		sealedBytes += segment.fileBytes
 	}
 	for ; x.obsoleteCount > 0 && sealedBytes > retainedBytes; x.obsoleteCount-- {
 		isPinned := x.pinnedIndex != 0 && x.pinnedIndex < x.segments[1].firstIndex
-		if isPinned && sealedBytes <= pinnedRetentionFactor*retainedBytes {
+		if isPinned && sealedBytes <= pinnedBytes {
 			break
 		}
 		sealedBytes -= x.segments[0].fileBytes

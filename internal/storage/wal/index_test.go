@@ -87,6 +87,7 @@ func writePinnedLog(t *testing.T, entryCount int) (*memfs.FS, *Log) {
 	memory := newMemory(1)
 	log, _ := openLog(t, memory, raft.Position{})
 	log.retainedBytes = 3 * int(testOptions.SegmentBytes)
+	log.pinnedBytes = 12 * int(testOptions.SegmentBytes)
 	log.SetPinnedIndex(20)
 	for _, entry := range makeEntries(1, entryCount, 1, 100) {
 		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
@@ -117,7 +118,7 @@ func TestPinnedSegmentsAreDroppedAsPinnedIndexAdvances(t *testing.T) {
 
 func TestPinnedSegmentsStayWithinTheirLimit(t *testing.T) {
 	_, log := writePinnedLog(t, 201)
-	requireFirstReadableIndex(t, log, 201-pinnedRetentionFactor*3*8)
+	requireFirstReadableIndex(t, log, 201-12*8)
 }
 
 func TestRecoveryRemovesPinnedSegmentsWithoutReadingThem(t *testing.T) {

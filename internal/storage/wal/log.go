@@ -26,8 +26,6 @@ const (
 	maxExtendedSegmentBytes = 48 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 16 << 20
-	// pinnedRetentionFactor times Options.RetainedBytes replaces that limit for the segments that SetPinnedIndex names.
-	pinnedRetentionFactor = 4
 )
 
 var errNotPrepared = errors.New("WAL is not prepared")
@@ -40,6 +38,8 @@ type Options struct {
 	SegmentBytes int64
 	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
 	RetainedBytes int64
+	// PinnedBytes, if it is larger, replaces RetainedBytes for the segments that SetPinnedIndex names.
+	PinnedBytes int64
 	// MaxRecoveredBytes, if not 0, is the size of the entries' Data above which Open sets Recovered.OmitsCommands.
 	MaxRecoveredBytes int64
 	// TakeFreeFile, if set, may move a former segment of this log to path, once nothing else needs that file.
@@ -66,6 +66,7 @@ type Log struct {
 	buffer  []byte
 
 	retainedBytes int
+	pinnedBytes   int
 	// Only the writer changes index.lastIndex, so it reads that without indexMutex.
 	indexMutex sync.Mutex
 	index      logIndex
@@ -84,6 +85,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	l.clusterID = options.ClusterID
+	l.pinnedBytes = int(options.PinnedBytes)
 	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
 	filter := dataFilter{minIndex: snapshotPosition.Index + 1, maxBytes: options.MaxRecoveredBytes}
@@ -370,7 +372,7 @@ func (l *Log) Release(index uint64) {
 	l.recycleSegments()
 }
 
-// SetPinnedIndex keeps the entries from index on readable, within pinnedRetentionFactor times Options.RetainedBytes.
+// SetPinnedIndex keeps the entries from index on readable, within Options.PinnedBytes.
 // Zero pins none. The pin is not durable. The call does not wait for the disk, and must not precede Prepare.
 func (l *Log) SetPinnedIndex(index uint64) {
 	l.indexMutex.Lock()
@@ -381,7 +383,7 @@ func (l *Log) SetPinnedIndex(index uint64) {
 
 func (l *Log) recycleSegments() {
 	l.indexMutex.Lock()
-	numbers := l.index.dropSegments(l.retainedBytes)
+	numbers := l.index.dropSegments(l.retainedBytes, l.pinnedBytes)
 	l.indexMutex.Unlock()
 	if len(numbers) > 0 {
 		l.pool.releaseSegments(numbers)
