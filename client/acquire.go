@@ -100,7 +100,7 @@ func (l *Lock) shouldQueueAgain(ctx context.Context, err error) bool {
 	}
 	if errors.Is(err, ErrLockLost) && l.isLoginSkipped {
 		// Once auth is enabled, the cluster deletes a waiter that has no user instead of granting it. A read logs in.
-		_, _, err := l.sharedSession.findContender(ctx, l.names[0], l.form)
+		_, _, err := l.sharedSession.findContender(ctx, l.id.key)
 		token := l.sharedSession.cluster.token.Load()
 		return err == nil && token != nil && *token != ""
 	}
@@ -120,12 +120,11 @@ func (l *Lock) createContender(ctx context.Context, request acquisition) error {
 		response, err = request.send(ctx, stub, s.leaseID, epoch)
 		return err
 	})
+	if err != nil {
+		return l.recordAcquireError(ctx, err)
+	}
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
-	if err != nil {
-		l.hasUnknownContender = errors.Is(err, ErrOutcomeUnknown)
-		return l.convertAcquireErrorLocked(ctx, err)
-	}
 	if response.contender == nil {
 		return ErrLocked
 	}
@@ -156,12 +155,19 @@ func (l *Lock) scheduleWatchLocked() {
 	})
 }
 
-func (l *Lock) convertAcquireErrorLocked(ctx context.Context, err error) error {
+// recordAcquireError returns err as callers match it.
+func (l *Lock) recordAcquireError(ctx context.Context, err error) error {
+	isUnanswered := errors.Is(err, ErrOutcomeUnknown)
+	l.client.mutex.Lock()
+	l.hasUnknownContender = isUnanswered
+	l.client.mutex.Unlock()
 	switch isDenied := hasStatus(err, rpctypes.ErrGRPCPermissionDenied); {
 	case hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED), errors.Is(context.Cause(l.ctx), ErrLeaseEnded):
-		l.sharedSession.endSessionLocked(ErrLeaseEnded)
+		l.sharedSession.endSession(ErrLeaseEnded)
 		return errLeaseUnusable
 	case hasReason(err, coordinationpb.Failure_REASON_KEY_EXISTS):
+		l.client.mutex.Lock()
+		defer l.client.mutex.Unlock()
 		l.sharedSession.retireLeaseLocked()
 		return errLeaseUnusable
 	case isDenied && l.form == formWorker:
@@ -173,7 +179,7 @@ func (l *Lock) convertAcquireErrorLocked(ctx context.Context, err error) error {
 	case isDenied:
 		return fmt.Errorf("%w: each lock needs read and write permission for the key NAME and the prefix NAME/",
 			rpctypes.ErrPermissionDenied)
-	case l.hasUnknownContender:
+	case isUnanswered:
 		// The release resolves the outcome.
 		return cmp.Or(context.Cause(ctx), convertFailure(err))
 	default:

@@ -96,7 +96,8 @@ type Client struct {
 	// waiterProbes limits the probes of the main connection to those that one lease causes.
 	waiterProbes rate.Sometimes
 
-	// mutex also guards the mutable state of all sessions and locks. It is never held during a call.
+	// mutex also guards the mutable state of all sessions and locks, so renewals and deadlines wait for it. It is never
+	// held during a request, or during a method of a caller's context or error: those can call the client.
 	mutex sync.Mutex
 	// sessions is nil after Close.
 	sessions          map[*Session]struct{}

@@ -8,6 +8,7 @@ import (
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
+	"quorate/internal/service/lock/layout"
 )
 
 // repeatDelay is the interval between the attempts of a command whose outcome stays unknown.
@@ -113,28 +114,34 @@ func (s *Session) raiseEpoch(ctx context.Context) error {
 	return err
 }
 
-// findContender returns the lease's contender of form for name, or nil, and the revision of the read.
-func (s *Session) findContender(
-	ctx context.Context, name string, form coordinationpb.ContenderForm,
-) (*coordinationpb.Contender, int64, error) {
-	return s.client.findContender(s.cluster.bindContext(ctx), s.leaseID, name, form)
+// findContender returns the contender of key if that has the session's lease, or nil, and the revision of the read.
+// After transfers, a lease can have several contenders of one name.
+func (s *Session) findContender(ctx context.Context, key string) (*coordinationpb.Contender, int64, error) {
+	return s.client.findContender(s.cluster.bindContext(ctx), s.leaseID, key)
 }
 
 func (c *Client) findContender(
-	ctx context.Context, leaseID int64, name string, form coordinationpb.ContenderForm,
+	ctx context.Context, leaseID int64, key string,
 ) (*coordinationpb.Contender, int64, error) {
-	request := &coordinationpb.ListContendersRequest{Name: []byte(name), Lease: leaseID, OmitValues: true}
-	var response *coordinationpb.ListContendersResponse
-	err := c.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
-		response, err = stub.ListContenders(ctx, request)
-		return err
-	})
-	for _, contender := range response.GetContenders() {
-		if contender.Form == form {
-			return contender, response.Header.GetRevision(), nil
-		}
+	request := &coordinationpb.ListContendersRequest{
+		Name: []byte(layout.ParseName([]byte(key))), Lease: leaseID, OmitValues: true,
 	}
-	return nil, 0, err
+	for {
+		var response *coordinationpb.ListContendersResponse
+		err := c.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+			response, err = stub.ListContenders(ctx, request)
+			return err
+		})
+		for _, contender := range response.GetContenders() {
+			if string(contender.Key) == key {
+				return contender, response.Header.GetRevision(), nil
+			}
+		}
+		if len(response.GetNextPageToken()) == 0 {
+			return nil, 0, err
+		}
+		request.PageToken = response.NextPageToken
+	}
 }
 
 func hasReason(err error, reason coordinationpb.Failure_Reason) bool {

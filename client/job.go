@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
 )
@@ -38,7 +40,8 @@ type Job struct {
 	// created.
 	nextClaim   *Lock
 	isCompleted bool
-	// unansweredErr is that of a completion whose outcome is not resolved yet.
+	// lastRequest is the last completion that was sent. unansweredErr is its error until its outcome is resolved.
+	lastRequest   *coordinationpb.CompleteRequest
 	unansweredErr error
 }
 
@@ -58,7 +61,7 @@ func (j *Job) Release() error { return j.Unlock() }
 // Complete deletes the item and applies operations, which are puts and deletions, in one revision: exactly once for
 // each item. It then ends the job's context. After ErrLockLost, the claim had ended and nothing was written.
 // It resolves a lost response by itself. After ErrOutcomeUnknown, either all of it has happened, or the item runs
-// again.
+// again. A further call resolves that, and fails if the earlier one has completed the job with other operations.
 func (j *Job) Complete(ctx context.Context, operations ...clientv3.Op) error {
 	return j.CompleteFenced(ctx, nil, operations...)
 }
@@ -105,6 +108,7 @@ func (j *Job) runCompletion(ctx context.Context, request *coordinationpb.Complet
 	if j.isCompleted {
 		return errAlreadyCompleted
 	}
+	request.ClaimNext = j.workerCtx != nil && j.workerCtx.Err() == nil
 	if err := j.startCompletion(request); err != nil {
 		return err
 	}
@@ -112,23 +116,14 @@ func (j *Job) runCompletion(ctx context.Context, request *coordinationpb.Complet
 	// The new contender's state is known at a time after this renewal.
 	renewalSendTime := s.renewalSendTime.Load()
 	response, err := j.sendCompletion(s.cluster.bindContext(ctx), s, request)
-	j.client.mutex.Lock()
-	defer j.client.mutex.Unlock()
-	j.isCompleting = false
 	if err != nil {
-		return j.recordCompletionErrorLocked(err)
+		return j.recordCompletionError(err)
 	}
-	j.isCompleted = true
-	j.isKeyGone = true
-	j.cancel(ErrClosed)
-	if response.GetContender() == nil {
-		return nil
+	j.recordCompletion(response, renewalSendTime)
+	isEqual := func(first, second *coordinationpb.Operation) bool { return proto.Equal(first, second) }
+	if j.lastRequest != request && !slices.EqualFunc(j.lastRequest.Operations, request.Operations, isEqual) {
+		return fmt.Errorf("%w, with the operations of an earlier call", errAlreadyCompleted)
 	}
-	if j.state != lockHeld || s.ctx.Err() != nil {
-		j.hasUnknownContender = true
-		return nil
-	}
-	j.nextClaim = j.replaceClaimLocked(newWorkerEnrollment(response), renewalSendTime)
 	return nil
 }
 
@@ -142,12 +137,28 @@ func (j *Job) startCompletion(request *coordinationpb.CompleteRequest) error {
 		return context.Cause(j.ctx)
 	}
 	j.isCompleting = true
-	isLeaseUsable := j.ownSession == nil && j.sharedSession.state == leaseShared
-	request.ClaimNext = isLeaseUsable && j.workerCtx != nil && j.workerCtx.Err() == nil
+	request.ClaimNext = request.ClaimNext && j.ownSession == nil && j.sharedSession.state == leaseShared
 	return nil
 }
 
-// sendCompletion returns no response for a completion that it has proved without one.
+func (j *Job) recordCompletion(response *coordinationpb.CompleteResponse, renewalSendTime int64) {
+	j.client.mutex.Lock()
+	defer j.client.mutex.Unlock()
+	j.isCompleting = false
+	j.isCompleted = true
+	j.isKeyGone = true
+	j.cancel(ErrClosed)
+	switch {
+	case response.GetContender() == nil:
+	case j.state != lockHeld || j.session.Load().ctx.Err() != nil:
+		j.hasUnknownContender = true
+	default:
+		j.nextClaim = j.replaceClaimLocked(newWorkerEnrollment(response), renewalSendTime)
+	}
+}
+
+// sendCompletion returns nil once lastRequest is applied, which can be that of an earlier call. It returns no response
+// for a completion that it has proved without one.
 func (j *Job) sendCompletion(
 	ctx context.Context, s *Session, request *coordinationpb.CompleteRequest,
 ) (response *coordinationpb.CompleteResponse, err error) {
@@ -167,6 +178,7 @@ func (j *Job) sendCompletion(
 			}
 			sleepUnlessDone(ctx, delay)
 		}
+		j.lastRequest = request
 		err = s.sendInEpoch(ctx, func(
 			ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64,
 		) (err error) {
@@ -185,45 +197,71 @@ func (j *Job) sendCompletion(
 }
 
 // resolveCompletion makes the unanswered completion final, and tells whether it was applied. It fails if the claim is
-// gone and the lease has lost a contender, which may have been this one.
+// gone, and anything else can have removed it from the lease.
 func (j *Job) resolveCompletion(ctx context.Context, s *Session) (isCompleted bool, err error) {
 	if err := s.raiseEpoch(ctx); err != nil {
 		return false, err
 	}
-	worker, _, err := s.findContender(ctx, j.names[0], formWorker)
-	if err != nil || worker != nil {
-		// Only the completion can have given the lease a later worker.
-		return worker != nil && worker.Token != j.id.token, err
+	worker, _, err := s.findContender(ctx, j.id.key)
+	switch {
+	case err != nil || worker.GetToken() == j.id.token:
+		return false, err
+	case worker != nil && j.lastRequest.ClaimNext:
+		// Only the completion can have created the key again.
+		return true, nil
+	case j.ownSession != nil && j.ownSession != s:
+		return false, errors.New("the claim has ended, by its completion or by an unanswered move to another lease")
 	}
+	if err := j.checkLossRevision(ctx, s); err != nil {
+		return false, err
+	}
+	// Another process can have released or transferred the claim in the name of its lease, which is no loss.
+	read := &etcdserverpb.RangeRequest{Key: []byte(j.Name + "/items/" + j.ID), KeysOnly: true}
+	item, err := j.client.rawKV.Range(ctx, read)
+	if err != nil {
+		return false, err
+	}
+	return len(item.Kvs) == 0 || item.Kvs[0].CreateRevision > j.lastRequest.ItemRevision, nil
+}
+
+// checkLossRevision returns nil if the lease of s has lost no contender since the claim was last seen intact.
+func (j *Job) checkLossRevision(ctx context.Context, s *Session) error {
 	var renewal *coordinationpb.RenewResponse
-	err = j.client.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+	err := j.client.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
 		renewal, err = stub.Renew(ctx, &coordinationpb.RenewRequest{Lease: s.leaseID})
 		return err
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	j.client.mutex.Lock()
 	defer j.client.mutex.Unlock()
 	if renewal.TtlSeconds <= 0 || renewal.LossRevision == 0 || renewal.LossRevision > j.verifiedRevision {
-		return false, errors.New("the claim has ended, by its completion or by its loss")
+		return errors.New("the claim has ended, by its completion or by its loss")
 	}
-	return true, nil
+	return nil
 }
 
-func (j *Job) recordCompletionErrorLocked(err error) error {
-	j.applyDeferredEventLocked()
-	j.client.watcher.resumeWatchLocked(j.Lock)
+// recordCompletionError returns err as callers match it.
+func (j *Job) recordCompletionError(err error) error {
+	isLost := false
 	switch {
 	case errors.Is(err, ErrOutcomeUnknown):
-		return err
 	case hasReason(err, coordinationpb.Failure_REASON_FENCE_FAILED):
-		return fmt.Errorf("%w: %w", ErrFenceFailed, err)
-	case isContenderLost(err):
-		return j.recordLossLocked(lossError("the claim was broken or has ended, or its item was changed"))
+		err = fmt.Errorf("%w: %w", ErrFenceFailed, err)
 	default:
-		return convertFailure(err)
+		isLost = isContenderLost(err)
+		err = convertFailure(err)
 	}
+	j.client.mutex.Lock()
+	defer j.client.mutex.Unlock()
+	j.isCompleting = false
+	j.applyDeferredEventLocked()
+	j.client.watcher.resumeWatchLocked(j.Lock)
+	if isLost {
+		return j.recordLossLocked(lossError("the claim was broken or has ended, or its item was changed"))
+	}
+	return err
 }
 
 // replaceClaimLocked returns the contender that the completion of l has created with the same key. It takes over the

@@ -100,7 +100,7 @@ func (l *Lock) sendRelease(ctx context.Context) error {
 			return err
 		}
 		var err error
-		if token, err = l.findOwnToken(ctx); token == 0 {
+		if token, err = l.findOwnToken(ctx, s); token == 0 {
 			return err
 		}
 	}
@@ -115,14 +115,13 @@ func (l *Lock) sendRelease(ctx context.Context) error {
 
 // findOwnToken returns the token of the contender that the lock's commands have created, or 0. The lease can instead
 // have a key of that name from a LockAny call, which is in a group of two and has a token of its own.
-func (l *Lock) findOwnToken(ctx context.Context) (int64, error) {
-	s := l.sharedSession
-	first, _, err := s.findContender(ctx, l.names[0], l.form)
+func (l *Lock) findOwnToken(ctx context.Context, s *Session) (int64, error) {
+	first, _, err := s.findContender(ctx, l.id.key)
 	switch {
-	case first == nil || l.form == formLock && max(int(first.GroupSize), 1) != len(l.names):
+	case first.GetForm() != l.form || l.form == formLock && max(int(first.GroupSize), 1) != len(l.names):
 		return 0, err
 	case len(l.names) == 2:
-		if second, _, err := s.findContender(ctx, l.names[1], l.form); second.GetToken() != first.Token {
+		if second, _, err := s.findContender(ctx, l.Keys[1]); second.GetToken() != first.Token {
 			return 0, err
 		}
 	}

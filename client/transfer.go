@@ -92,7 +92,7 @@ func (l *Lock) sendTransfer(ctx context.Context, s *Session, newLeaseID int64) (
 		return revision, err
 	}
 	// A repetition fails if the unanswered attempt has moved the key.
-	contender, revision, _ := l.client.findContender(s.cluster.bindContext(ctx), newLeaseID, l.names[0], l.form)
+	contender, revision, _ := l.client.findContender(s.cluster.bindContext(ctx), newLeaseID, l.id.key)
 	if contender.GetToken() == l.id.token && contender.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
 		return revision, nil
 	}
