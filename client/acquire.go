@@ -36,9 +36,10 @@ var (
 // acquisition is what distinguishes the calls that wait as a contender. All of them share the lifecycle of a Lock.
 type acquisition struct {
 	// names are those for which send creates a key. The client follows that of the first.
-	names      []string
-	form       coordinationpb.ContenderForm
-	shouldWait bool
+	names       []string
+	form        coordinationpb.ContenderForm
+	shouldWait  bool
+	isRunByWork bool
 	// send makes one attempt of the command that creates the contenders.
 	send func(
 		ctx context.Context, stub coordinationpb.CoordinationClient, leaseID int64, epoch uint64,

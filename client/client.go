@@ -13,7 +13,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -155,19 +154,6 @@ func (c *Client) BindToCluster(ctx context.Context) context.Context {
 // GetConnection returns the client's connection for the stubs of other services. Like KV, it repeats a call
 // only if that is a read, a numbered write or a grant of a lease without an ID, or was certainly not executed.
 func (c *Client) GetConnection() grpc.ClientConnInterface { return c.connection }
-
-// Close releases all locks, closes all sessions and stops all caches. After an error, the leases expire by themselves.
-func (c *Client) Close() error {
-	var closers errgroup.Group
-	c.mutex.Lock()
-	for session := range c.sessions {
-		closers.Go(session.Close)
-	}
-	c.sessions = nil
-	c.mutex.Unlock()
-	defer c.connection.cancel(ErrClosed)
-	return closers.Wait()
-}
 
 // scaleTTL returns a fraction of the requested TTL. That of a lease can be longer.
 func (c *Client) scaleTTL(fraction float64) time.Duration {

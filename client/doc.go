@@ -59,11 +59,12 @@
 //     held, or returns ErrFenceFailed. An item with your own ID costs one more read. Set the queue's MaxAttempts and
 //     DeadLetterPrefix before.
 //   - Work, WorkSuspendable: Runs one job at a time, so call it from several goroutines. If the handler has not called
-//     Complete, nil completes the job and an error releases it.
+//     Complete, nil completes the job and an error releases it. A denied permission or a full quota stops the worker.
 //   - Claim, TryClaim: One Job, or ErrNoJob. A job is a Lock with an item and its Attempt.
 //   - Complete, CompleteFenced: Deletes the item and applies puts and deletes, once for each item. The second also
 //     needs other locks to be held, or returns ErrFenceFailed.
-//   - Release: Returns the item. It does nothing after Complete. A canceled Claim is no attempt.
+//   - Release: Returns the item. It does nothing after Complete. A canceled Claim is no attempt, and neither is
+//     ReleaseUnused, or a job of Work that its context or Close interrupts.
 //
 // Complete resolves a lost response by itself. It returns ErrOutcomeUnknown only if its context ends first, or the
 // lease has lost a key meanwhile. The job has then been completed as a whole, or runs again.

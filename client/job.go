@@ -36,6 +36,8 @@ type Job struct {
 	workerCtx context.Context
 	// isCompletionRequested keeps Work from completing a job without the operations that its handler could not apply.
 	isCompletionRequested atomic.Bool
+	// rejection is nil, or is the error of the last completion, for which IsWorkerRejection is true.
+	rejection atomic.Pointer[error]
 	// The lock's transferMutex guards the remaining fields. nextClaim is nil, or is the contender that a completion has
 	// created.
 	nextClaim   *Lock
@@ -58,6 +60,13 @@ func newJob(claim *Lock) *Job {
 // deferred.
 func (j *Job) Release() error { return j.Unlock() }
 
+// ReleaseUnused is Release that does not count as an attempt, for a job that has failed through no fault of its item.
+// The keys of GetLease then end one commit after the claim.
+func (j *Job) ReleaseUnused() error {
+	j.isUnused.Store(true)
+	return j.Unlock()
+}
+
 // Complete deletes the item and applies operations, which are puts and deletions, in one revision: exactly once for
 // each item. It then ends the job's context. After ErrLockLost, the claim had ended and nothing was written.
 // It resolves a lost response by itself. After ErrOutcomeUnknown, either all of it has happened, or the item runs
@@ -69,6 +78,7 @@ func (j *Job) Complete(ctx context.Context, operations ...clientv3.Op) error {
 // CompleteFenced is Complete that applies only while all of locks are held too, and otherwise returns ErrFenceFailed.
 func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...clientv3.Op) error {
 	j.isCompletionRequested.Store(true)
+	j.rejection.Store(nil)
 	request := &coordinationpb.CompleteRequest{
 		Key: []byte(j.id.key), Token: j.id.token, ItemRevision: j.grant.job.GetItemRevision(),
 	}
@@ -79,7 +89,15 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 	if request.Operations, err = convertOperations(operations); err != nil {
 		return err
 	}
+	if j.workerCtx != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = delayCancellation(ctx, shutdownTimeout, j.isShutdown)
+		defer cancel()
+	}
 	if err := j.runCompletion(ctx, request); err != nil {
+		if IsWorkerRejection(err) {
+			j.rejection.Store(&err)
+		}
 		return err
 	}
 	// This only frees the client's state, and a lease of the job's own, which otherwise expires.
@@ -270,6 +288,7 @@ func (l *Lock) replaceClaimLocked(response enrollment, renewalSendTime int64) *L
 	c := l.client
 	next := c.allocateLock(l.names, l.form)
 	next.slot = l.slot
+	next.isRunByWork = l.isRunByWork
 	next.isLoginSkipped = l.isLoginSkipped
 	next.attachLocked(l.sharedSession, l.Keys)
 	next.confirmedTime.Store(renewalSendTime)

@@ -67,6 +67,7 @@ func (c *Client) allocateLock(names []string, form coordinationpb.ContenderForm)
 // newLock returns a lock that has a shared lease, but no contender yet. The caller must release it.
 func (c *Client) newLock(ctx context.Context, request acquisition) (*Lock, error) {
 	l := c.allocateLock(request.names, request.form)
+	l.isRunByWork = request.isRunByWork
 	c.mutex.Lock()
 	l.slot = c.leases.reserveSlot(l.names)
 	hasLease := l.joinSharedLeaseLocked()

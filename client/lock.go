@@ -62,6 +62,9 @@ type Lock struct {
 	releaseErr        error
 	unlockOnce        sync.Once
 	unlockErr         error
+	// isRunByWork is set for a worker of Work. isUnused means that the release of its claim is no attempt.
+	isRunByWork bool
+	isUnused    atomic.Bool
 	// ownSession is nil, or has the lease of GetLease. Its writer holds transferMutex and the client's mutex.
 	ownSession    *Session
 	transferMutex sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -37,6 +38,34 @@ func convertFailure(err error) error {
 		return err
 	}
 	return rpctypes.Error(err)
+}
+
+// workerRejectionPrefixes start the messages of the rejections that last until an operator acts.
+var workerRejectionPrefixes = []string{
+	rpctypes.ErrPermissionDenied.Error(), rpctypes.ErrAuthFailed.Error(), rpctypes.ErrUserEmpty.Error(),
+	rpctypes.ErrNoSpace.Error(), "quorate: the quota of the prefix",
+}
+
+// IsWorkerRejection reports whether err is a rejection by the cluster that a worker would also get for further jobs:
+// a denied permission or login, a full quota, or ErrDefinitionMismatch. A worker that continued after it would move
+// the whole queue to the dead letters.
+func IsWorkerRejection(err error) bool {
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return false
+	}
+	var message string
+	if etcdErr, isEtcd := errors.AsType[rpctypes.EtcdError](err); isEtcd {
+		message = etcdErr.Error()
+	} else if statusErr, isStatus := errors.AsType[statusError](err); isStatus {
+		message = statusErr.GRPCStatus().Message()
+	}
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(message, prefix) }
+	return errors.Is(err, ErrDefinitionMismatch) || slices.ContainsFunc(workerRejectionPrefixes, hasPrefix)
+}
+
+type statusError interface {
+	error
+	GRPCStatus() *status.Status
 }
 
 // hasStatus reports whether err has the code and the whole message of one of expected.

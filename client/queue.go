@@ -127,19 +127,20 @@ func (q *Queue) sendSubmission(
 
 // Claim waits for an item, behind the earlier workers. ctx limits only the wait. The caller must complete or release
 // the job.
-func (q *Queue) Claim(ctx context.Context) (*Job, error) { return q.claimJob(ctx, true, nil) }
+func (q *Queue) Claim(ctx context.Context) (*Job, error) {
+	return q.claimJob(ctx, q.buildClaim(true), nil)
+}
 
 // TryClaim returns ErrNoJob instead of waiting.
 func (q *Queue) TryClaim(ctx context.Context) (*Job, error) {
-	job, err := q.claimJob(ctx, false, nil)
+	job, err := q.claimJob(ctx, q.buildClaim(false), nil)
 	if errors.Is(err, ErrLocked) {
 		return nil, ErrNoJob
 	}
 	return job, err
 }
 
-// claimJob takes the queued of acquireLock.
-func (q *Queue) claimJob(ctx context.Context, shouldWait bool, queued *Lock) (*Job, error) {
+func (q *Queue) buildClaim(shouldWait bool) acquisition {
 	send := func(
 		ctx context.Context, stub coordinationpb.CoordinationClient, leaseID int64, epoch uint64,
 	) (enrollment, error) {
@@ -149,7 +150,11 @@ func (q *Queue) claimJob(ctx context.Context, shouldWait bool, queued *Lock) (*J
 		})
 		return newWorkerEnrollment(response), err
 	}
-	request := acquisition{names: []string{q.name}, form: formWorker, shouldWait: shouldWait, send: send}
+	return acquisition{names: []string{q.name}, form: formWorker, shouldWait: shouldWait, send: send}
+}
+
+// claimJob takes the arguments of acquireLock.
+func (q *Queue) claimJob(ctx context.Context, request acquisition, queued *Lock) (*Job, error) {
 	claim, err := q.client.acquireLock(ctx, request, queued)
 	if err != nil {
 		return nil, err
@@ -169,70 +174,4 @@ func newWorkerEnrollment(response workerResponse) enrollment {
 		revision: response.GetHeader().GetRevision(), contender: response.GetContender(),
 		grant: grantDetails{job: response.GetJob()},
 	}
-}
-
-// Handler runs one job under a context that ends with the job's and with that of Work.
-// Its call of Complete also claims the next job, so it should return soon afterwards.
-type Handler func(ctx context.Context, job *Job) error
-
-// Work claims one job after another and calls handle for each, at one request per job. Call it from several goroutines
-// for parallel jobs. handle may call Complete. Otherwise nil completes the job, and an error releases it for another
-// attempt. Work returns the cause of ctx's end, or an error that further jobs would get too, such as a denied
-// permission.
-func (q *Queue) Work(ctx context.Context, handle Handler) error {
-	return q.runJobs(ctx, func(job *Job) error {
-		jobCtx, cancel := joinWorkContext(ctx, job.Context())
-		defer cancel(nil)
-		if err := handle(jobCtx, job); err != nil || job.isCompletionRequested.Load() {
-			return nil
-		}
-		return job.Complete(job.Context())
-	})
-}
-
-// WorkSuspendable is Work that calls handle as RunSuspendable does, and so again for the same job after an outage.
-func (q *Queue) WorkSuspendable(ctx context.Context, handle Handler) error {
-	return q.runJobs(ctx, func(job *Job) error {
-		err := job.RunSuspendable(ctx, func(ctx context.Context) error { return handle(ctx, job) })
-		if err != nil || job.isCompletionRequested.Load() {
-			return nil
-		}
-		return job.RunSuspendable(ctx, func(context.Context) error { return job.Complete(job.Context()) })
-	})
-}
-
-// runJobs releases each job that runJob has not completed. runJob returns the error of its own completion.
-func (q *Queue) runJobs(ctx context.Context, runJob func(*Job) error) error {
-	var queued *Lock
-	for {
-		job, err := q.claimJob(ctx, true, queued)
-		if err != nil {
-			return err
-		}
-		if err := runAndReleaseJob(ctx, job, runJob); err != nil {
-			return fmt.Errorf("complete item %q of queue %q: %w", job.ID, q.name, err)
-		}
-		queued = job.nextClaim
-	}
-}
-
-// runAndReleaseJob returns an error only for a completion that the cluster has rejected. After a panic or
-// runtime.Goexit in runJob, it also releases the next claim, which the client would otherwise renew for ever.
-func runAndReleaseJob(ctx context.Context, job *Job, runJob func(*Job) error) error {
-	hasReturned := false
-	defer func() {
-		// After an error, a release continues in the background.
-		_ = job.Release()
-		if !hasReturned && job.nextClaim != nil {
-			_ = job.nextClaim.Unlock()
-		}
-	}()
-	job.workerCtx = ctx
-	err := runJob(job)
-	hasReturned = true
-	// A job that has ended, or whose outcome is unknown, is the cluster's to return to the queue.
-	if job.Context().Err() != nil || ctx.Err() != nil || errors.Is(err, ErrOutcomeUnknown) {
-		return nil
-	}
-	return err
 }

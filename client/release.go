@@ -61,6 +61,12 @@ func (l *Lock) runRelease() {
 	l.transferMutex.Unlock()
 	// After a transfer without an answer, the key can have either lease.
 	if l.ownSession != nil {
+		if mayHaveKey && l.isUnused.Load() {
+			// The revocation would count as an attempt. It follows in any case, so an error costs only that.
+			ctx, cancel := context.WithTimeout(l.ownSession.finishedCtx, releaseTimeout/2)
+			_ = l.sendRelease(ctx, l.ownSession)
+			cancel()
+		}
 		l.releaseErr = l.ownSession.Close()
 	}
 	if mayHaveKey && l.session.Load() != l.ownSession {
@@ -76,7 +82,7 @@ func (l *Lock) runRelease() {
 func (l *Lock) releaseContender() error {
 	s := l.sharedSession
 	for s.finishedCtx.Err() == nil {
-		err := l.sendRelease(s.finishedCtx)
+		err := l.sendRelease(s.finishedCtx, s)
 		if err == nil {
 			return nil
 		}
@@ -92,8 +98,7 @@ func (l *Lock) releaseContender() error {
 	return s.Close()
 }
 
-func (l *Lock) sendRelease(ctx context.Context) error {
-	s := l.sharedSession
+func (l *Lock) sendRelease(ctx context.Context, s *Session) error {
 	token := l.id.token
 	if l.hasUnknownContender {
 		if err := s.raiseEpoch(ctx); err != nil {
@@ -104,7 +109,7 @@ func (l *Lock) sendRelease(ctx context.Context) error {
 			return err
 		}
 	}
-	isUnused := l.form == formWorker && (l.period.Load() == nil || token != l.id.token)
+	isUnused := l.form == formWorker && (l.period.Load() == nil || l.isUnused.Load() || token != l.id.token)
 	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		_, err := stub.Release(ctx, &coordinationpb.ReleaseRequest{
 			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: token, IsUnused: isUnused,

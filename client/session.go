@@ -145,14 +145,16 @@ func (s *Session) GetRemainingTTL() time.Duration { return s.getTimeUntil(1) }
 
 // Close ends the context and revokes the lease, so call it only when the work has stopped.
 // After an error, the lease expires by itself.
-func (s *Session) Close() error {
+func (s *Session) Close() error { return s.closeWithin(s.getReleaseTimeout()) }
+
+func (s *Session) closeWithin(timeout time.Duration) error {
 	s.endSession(ErrClosed)
 	s.release()
 	err := context.DeadlineExceeded
 	select {
 	case <-s.finishedCtx.Done():
 		err = s.revokeErr
-	case <-time.After(s.getReleaseTimeout()):
+	case <-time.After(timeout):
 	}
 	if err != nil {
 		return fmt.Errorf("revoke lease %x, which expires within %v: %w", s.leaseID, s.ttl, err)

@@ -30,6 +30,9 @@ def run_worker() -> None:
         for job in client.get_queue("film/frames").iterate_jobs():
             try:
                 render_frame(client, job)
+            except quorate.RequestError:
+                # Further jobs would get a rejection too, and use up their attempts.
+                raise
             except quorate.QuorateError as error:
                 print("frame", job.id, "failed:", error, flush=True)
 

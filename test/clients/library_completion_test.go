@@ -136,7 +136,7 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 	}
 	for _, secondValue := range []string{"first", "second"} {
 		t.Run("RepeatedWith"+secondValue, func(t *testing.T) {
-			f.t, f.name = t, t.Name()
+			f := f.forSubtest(t)
 			f.submitItems(client.Item{ID: "item"})
 			job := f.claimJob("item", 1)
 			calls := interruptCall(method)
@@ -154,7 +154,7 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 		})
 	}
 	t.Run("BesideOtherClaimOfLease", func(t *testing.T) {
-		f.t, f.name = t, t.Name()
+		f := f.forSubtest(t)
 		f.submitItems(client.Item{ID: "older"}, client.Item{ID: "adopted"})
 		older, transferred := f.claimJob("older", 1), f.claimJob("adopted", 1)
 		session := testutil.RequireResult(f.store.NewSession(f.ctx))(t)
@@ -166,7 +166,7 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 		f.requireValue("adopted", "result")
 	})
 	t.Run("AfterForeignTransfer", func(t *testing.T) {
-		f.t, f.name = t, t.Name()
+		f := f.forSubtest(t)
 		f.submitItems(client.Item{ID: "moved"})
 		job := f.claimJob("moved", 1)
 		job.GetLease()
@@ -175,7 +175,7 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 		f.requireValue("moved", "")
 	})
 	t.Run("AfterUnansweredMove", func(t *testing.T) {
-		f.t, f.name = t, t.Name()
+		f := f.forSubtest(t)
 		queue := f.store.Queue(f.name)
 		queue.MaxAttempts = 1
 		testutil.RequireResult(queue.Submit(f.ctx, client.Item{ID: "dead"}))(t)

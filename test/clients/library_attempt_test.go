@@ -1,0 +1,169 @@
+package clients
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/api/coordinationpb"
+	"quorate/client"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// These tests check which ends of a job use up an attempt, and which stop its worker.
+
+type workFunc func(*client.Queue, context.Context, client.Handler) error
+
+var workFuncs = map[string]workFunc{"Work": (*client.Queue).Work, "WorkSuspendable": (*client.Queue).WorkSuspendable}
+
+// forSubtest returns the fixture with the name of t.
+func (f libraryFixture) forSubtest(t *testing.T) libraryFixture {
+	f.t = t
+	f.name = t.Name()
+	return f
+}
+
+// The Python package's tests read the same table.
+func TestCompletionErrorsDecideWhetherWorkerStops(t *testing.T) {
+	t.Parallel()
+	var rows []struct {
+		Name, Message string
+		Code          codes.Code
+		StopsWorker   bool `json:"stops_worker"`
+	}
+	table := testutil.RequireResult(os.ReadFile("testdata/completion_errors.json"))(t)
+	testutil.RequireNoError(t, json.Unmarshal(table, &rows))
+	f, interruptCall := newScriptedFixture(t)
+	errRepeated := errors.New("the item has run again")
+	for name, work := range workFuncs {
+		for _, row := range rows {
+			t.Run(name+row.Name, func(t *testing.T) {
+				f := f.forSubtest(t)
+				f.submitItems(client.Item{ID: "item"})
+				calls := interruptCall(coordinationpb.Coordination_Complete_FullMethodName)
+				go func() { (<-calls).failure <- status.Error(row.Code, row.Message) }()
+				ctx, cancel := context.WithCancelCause(f.ctx)
+				defer cancel(nil)
+				err := work(f.store.Queue(f.name), ctx, func(ctx context.Context, job *client.Job) error {
+					if job.Attempt == 2 {
+						defer cancel(errRepeated)
+					}
+					return job.Complete(ctx, f.buildResult(job))
+				})
+				if !row.StopsWorker {
+					requireErrorIs(t, err, errRepeated)
+					return
+				}
+				if !strings.Contains(err.Error(), row.Message) {
+					t.Fatalf("the worker returned %v, expected %q", err, row.Message)
+				}
+				f.claimJob("item", 1)
+			})
+		}
+	}
+}
+
+func TestWorkerStopsAtRejectionsOfCluster(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	testutil.RequireResult(cluster.RunQuorate("quota", "set", "results/", "1KiB", "--endpoints", f.stock.Endpoints()[0],
+		"--timeout", cluster.Timeout.String()))(t)
+	testutil.RequireResult(f.store.Semaphore("licenses", 2).Acquire(f.ctx, 1))(t)
+	f.submitItems(client.Item{ID: "item", Value: strings.Repeat("v", 2000)})
+	// A rejected completion uses no attempt, so both handlers get the first.
+	for _, handle := range []client.Handler{
+		func(ctx context.Context, job *client.Job) error { return job.Complete(ctx, f.buildResult(job)) },
+		func(ctx context.Context, _ *client.Job) error {
+			_, err := f.store.Semaphore("licenses", 3).Acquire(ctx, 1)
+			return err
+		},
+	} {
+		ctx, cancel := context.WithCancel(f.ctx)
+		err := f.store.Queue(f.name).Work(ctx, func(ctx context.Context, job *client.Job) error {
+			if job.Attempt != 1 {
+				cancel()
+			}
+			return handle(ctx, job)
+		})
+		cancel()
+		if errors.Is(err, context.Canceled) {
+			t.Fatal("the worker has continued after a rejection")
+		}
+	}
+	f.claimJob("item", 2)
+}
+
+func TestShutdownUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	for workName, work := range workFuncs {
+		for name, test := range map[string]struct {
+			cause       error
+			finish      client.Handler
+			isCompleted bool
+		}{
+			"Finished": {context.Canceled, func(context.Context, *client.Job) error { return nil }, true},
+			"Completed": {context.Canceled, func(ctx context.Context, job *client.Job) error {
+				return job.Complete(ctx, clientv3.OpPut("result", ""))
+			}, true},
+			"Deposed": {client.ErrLockLost, func(ctx context.Context, job *client.Job) error {
+				return job.Complete(ctx, clientv3.OpPut("result", ""))
+			}, false},
+			"Interrupted": {context.Canceled, func(ctx context.Context, _ *client.Job) error { return ctx.Err() }, false},
+			"InterruptedWithOwnLease": {context.Canceled, func(ctx context.Context, job *client.Job) error {
+				job.GetLease()
+				return ctx.Err()
+			}, false},
+		} {
+			t.Run(workName+name, func(t *testing.T) {
+				f := f.forSubtest(t)
+				f.submitItems(client.Item{ID: "item"})
+				ctx, cancel := context.WithCancelCause(f.ctx)
+				requireErrorIs(t, work(f.store.Queue(f.name), ctx, func(ctx context.Context, job *client.Job) error {
+					cancel(test.cause)
+					return test.finish(ctx, job)
+				}), test.cause)
+				if test.isCompleted {
+					requireKeyCount(t, f.ctx, f.stock, f.name+"/", 0)
+				} else {
+					f.claimJob("item", 1)
+				}
+			})
+		}
+	}
+}
+
+func TestCloseUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	const workerCount = 8
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	closing := openLibrary(t, client.Config{Endpoints: f.stock.Endpoints(), TTL: 10 * time.Minute})
+	started := make(chan struct{}, workerCount)
+	errs := make(chan error, workerCount)
+	for range workerCount {
+		go func() {
+			errs <- closing.Queue(f.name).Work(f.ctx, func(ctx context.Context, _ *client.Job) error {
+				started <- struct{}{}
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}()
+	}
+	cluster.WaitForKeyCount(t, f.stock, f.name, workerCount)
+	f.submitItems(client.Item{ID: "item"})
+	<-started
+	testutil.RequireNoError(t, closing.Close())
+	for range workerCount {
+		requireErrorIs(t, <-errs, client.ErrClosed)
+	}
+	f.claimJob("item", 1)
+}
