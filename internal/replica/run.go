@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/state/fsm"
 )
 
 // LoopCount is the number of goroutines of Run that keep a processor: see package eventloop.
@@ -171,6 +172,14 @@ func (r *Replica) Close() error {
 	r.apply.notifySubscribers()
 	r.transfers.snapshots.Close()
 	return r.storage.log.Close()
+}
+
+// DropState empties the state machine of a closed replica, to which timers and goroutines may refer for much longer.
+// No client may be connected any more.
+func (r *Replica) DropState() error {
+	r.apply.checkpoints = nil
+	r.apply.loggedValues = nil
+	return r.apply.machine.Restore(fsm.New().Capture().BuildImage())
 }
 
 // waitUntil polls isDone for the rare operations that no stage reports on.

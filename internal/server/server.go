@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"weak"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,12 +89,28 @@ func Run(ctx context.Context, config Config) error {
 			config.Logger.Warn("leaving the cluster to find or form another", "reason", errClusterErased)
 		case errors.Is(err, replica.ErrReopenNeeded):
 			config.Logger.Info("closing the client port to load a snapshot from the disk", "reason", err)
-			if !memory.WaitUntilCollected(ctx, weak.Make(s.replica.GetMachine().GetStore())) {
+			if err := s.replica.DropState(); err != nil {
+				return fmt.Errorf("drop the former state: %w", err)
+			}
+			waitForFreeHeap(ctx, &config)
+			if ctx.Err() != nil {
 				return nil
 			}
 		default:
 			return err
 		}
+	}
+}
+
+// waitForFreeHeap waits for the end of the responses and views that still refer to parts of a dropped state.
+func waitForFreeHeap(ctx context.Context, config *Config) {
+	// timeout exceeds the time for which a response to a proxy stays parked.
+	const timeout = 15 * time.Second
+	// The closed replica's log and buffers may remain, and the next one needs its own.
+	maxBytes := (config.getHeapLimitBytes() - config.getMaxStateBytes()) / 2
+	if liveBytes := memory.WaitUntilHeapBelow(ctx, maxBytes, timeout); liveBytes > maxBytes && ctx.Err() == nil {
+		config.Logger.Warn("the former state is still in memory, so loading the snapshot may exceed the memory limit",
+			"liveBytes", liveBytes, "expectedBytes", maxBytes)
 	}
 }
 

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"time"
 	"weak"
 
@@ -19,4 +20,19 @@ func WaitUntilCollected[T any](ctx context.Context, object weak.Pointer[T]) bool
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// WaitUntilHeapBelow collects until the live heap has at most maxBytes, timeout has passed or ctx ends. It returns the last size.
+func WaitUntilHeapBelow(ctx context.Context, maxBytes int64, timeout time.Duration) (liveBytes int64) {
+	const retryInterval = 100 * time.Millisecond
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	deadline := clock.ReadMonotonic() + timeout
+	for {
+		runtime.GC()
+		metrics.Read(samples)
+		liveBytes = int64(samples[0].Value.Uint64())
+		if liveBytes <= maxBytes || clock.ReadMonotonic() >= deadline || !clock.SleepUnlessDone(ctx, retryInterval) {
+			return liveBytes
+		}
+	}
 }
