@@ -1,7 +1,10 @@
 // Package kv holds the key-value, event and image types that all layers share. It imports no other package of this module.
 package kv
 
-import "bytes"
+import (
+	"bytes"
+	"iter"
+)
 
 // KeyValue is one version of a key. If it comes from the store, Key and Value alias immutable memory:
 // they stay valid indefinitely and must not be modified, and retaining them retains a whole slab.
@@ -31,6 +34,8 @@ type Event struct {
 
 // Image is the state machine's content at one applied index. Nothing in it is ever modified.
 type Image struct {
+	// Tables precedes Metadata, which then is not empty. In an image that was read, Metadata has both.
+	Tables Tables
 	// Metadata is written in full by every snapshot.
 	Metadata []byte
 	// Chunks hold the bulk of the data. A chunk with the same first byte address
@@ -42,6 +47,38 @@ type Image struct {
 	// IsChunkReleased is set in the image of a store. It reports whether the store has dropped Chunks[index] since,
 	// so that only images keep it in memory. Any goroutine may call it.
 	IsChunkReleased func(index int) bool
+}
+
+// Tables is the start of an image's metadata. It can be a large part of the state, so it is encoded as it is written.
+type Tables struct {
+	Length int
+	// Parts yields Length bytes in each iteration, or is nil if that is 0. A part is not empty, and is valid until the
+	// next one.
+	Parts iter.Seq[[]byte]
+}
+
+// VisitMetadata yields the parts of i.Tables, and then i.Metadata.
+func (i Image) VisitMetadata(visit func(part []byte) bool) {
+	if i.Tables.Length > 0 {
+		for part := range i.Tables.Parts {
+			if !visit(part) {
+				return
+			}
+		}
+	}
+	visit(i.Metadata)
+}
+
+// JoinMetadata returns all that VisitMetadata yields.
+func (i Image) JoinMetadata() []byte {
+	if i.Tables.Length == 0 {
+		return i.Metadata
+	}
+	joined := make([]byte, 0, i.Tables.Length+len(i.Metadata))
+	for part := range i.VisitMetadata {
+		joined = append(joined, part...)
+	}
+	return joined
 }
 
 // RangeDeletion is the deletion of a range in etcd's convention, whose End is not empty.

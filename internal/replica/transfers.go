@@ -31,6 +31,11 @@ func (t *transfers) getStateBytes() int64 {
 	return sizes.AllocatedBytes + max(t.machine.GetDataBytes()-t.machine.GetReservedBytes()-sizes.LiveBytes, 0)
 }
 
+// getAccountedBytes returns the size to which StateOverheadPercent refers.
+func (t *transfers) getAccountedBytes() int64 {
+	return t.machine.GetDataBytes() - t.machine.GetReservedBytes() + t.machine.GetStore().GetSizes().HistoryBytes
+}
+
 // fitsInMemory is also true if the present state is so small that dropping it would not help.
 func (t *transfers) fitsInMemory(snapshotBytes int64) bool {
 	stateBytes := t.getStateBytes()
@@ -55,6 +60,9 @@ func (c *consensusStage) sendSnapshot(header raft.Message) {
 func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
 	logger := s.config.Logger.With("member", formatID(header.To), "index", sent.Position.Index)
 	logger.Info("sending a snapshot")
+	if s.machine.GetVersion() >= fsm.VersionTenures {
+		sent.AccountedBytes = s.getAccountedBytes()
+	}
 	stream := s.newOutgoing(sent, "sending a snapshot to member "+formatID(header.To))
 	s.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), stream, func(err error) {
 		if err != nil {

@@ -49,6 +49,8 @@ type Groups struct {
 	// unswept lists the ranges that may have a deleted member.
 	unswept []keyRange
 	hash    uint64
+	// byteCount is the sum of Group.getBytes.
+	byteCount int64
 }
 
 func newGroups() Groups { return Groups{members: btree.NewG(treeDegree, isBeforeByKey)} }
@@ -59,6 +61,7 @@ func (m Member) computeHash() uint64 {
 
 func (g *Groups) addGroup(members []Position) *Group {
 	group := &Group{Members: members}
+	g.byteCount += group.getBytes()
 	for _, position := range members {
 		member := Member{position, group}
 		g.members.ReplaceOrInsert(member)
@@ -85,6 +88,7 @@ func (g *Groups) Join(contenders []*Contender) {
 // Remove forgets group, whose remaining members the caller deletes.
 func (g *Groups) Remove(group *Group) {
 	group.isRemoved = true
+	g.byteCount -= group.getBytes()
 	for _, position := range group.Members {
 		member := Member{position, group}
 		g.members.Delete(member)

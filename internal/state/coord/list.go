@@ -6,12 +6,18 @@ import (
 )
 
 // list holds contenders in the order of their positions. Most are appended, and a search reads only the list's own
-// memory unless tokens are equal. A removal leaves its entry in place until half of all entries are removed.
+// memory unless tokens are equal. A removal leaves its entry in place, and so its contender in memory, until
+// a quarter of all entries are removed.
 type list struct {
 	// The first entry is never a removed one.
 	entries      []listEntry
-	removedCount int
+	removedCount int32
+	// droppedCount is at least the number of elements that precede entries in its array.
+	droppedCount int32
 }
+
+// maxSpareEntries keeps a short list from moving at every removal.
+const maxSpareEntries = 8
 
 type listEntry struct {
 	token     int64
@@ -116,9 +122,10 @@ func (l *list) removeContender(contender *Contender) {
 		l.entries[0] = listEntry{}
 		l.entries = l.entries[1:]
 		l.removedCount--
+		l.droppedCount++
 	}
-	if 2*l.removedCount > len(l.entries) {
-		l.entries = slices.Clone(slices.DeleteFunc(l.entries, func(entry listEntry) bool { return entry.isRemoved }))
-		l.removedCount = 0
+	if 4*int(l.removedCount) > len(l.entries) || int(l.droppedCount) > 2*len(l.entries)+maxSpareEntries {
+		remaining := slices.DeleteFunc(l.entries, func(entry listEntry) bool { return entry.isRemoved })
+		*l = list{entries: slices.Clone(remaining)}
 	}
 }

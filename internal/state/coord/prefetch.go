@@ -19,7 +19,7 @@ func (t *Table) PrefetchQueue(name []byte, firstToken int64, count int) {
 func (t *Table) PrefetchLeases(burst *cacheline.Burst, leaseIDs []int64) {
 	lists := make([]*list, 0, 64)
 	for _, leaseID := range leaseIDs {
-		if contenders := t.byLease[leaseID]; contenders != nil && contenders != t.emptyList {
+		if contenders := t.byLease.Get(leaseID); contenders != nil && contenders != t.emptyList {
 			lists = append(lists, contenders)
 			cacheline.AddValue(burst, contenders)
 		}

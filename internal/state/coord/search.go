@@ -36,7 +36,7 @@ func (t *Table) FindFirst(name []byte) *Contender {
 // GetQueueLength returns the number of contenders of name.
 func (t *Table) GetQueueLength(name []byte) int {
 	if owner := t.findQueue(name); owner != nil {
-		return len(owner.entries) - owner.removedCount
+		return len(owner.entries) - int(owner.removedCount)
 	}
 	return 0
 }
@@ -90,7 +90,7 @@ func (t *Table) ScanQueue(name []byte, after Position) iter.Seq[*Contender] {
 // ScanLease yields the contenders of leaseID that follow after, in the order of their tokens.
 func (t *Table) ScanLease(leaseID int64, after Position) iter.Seq[*Contender] {
 	return scanFrom(after, func(previous Position) *Contender {
-		if contenders := t.byLease[leaseID]; contenders != nil {
+		if contenders := t.byLease.Get(leaseID); contenders != nil {
 			return contenders.findNext(previous)
 		}
 		return nil
@@ -121,7 +121,7 @@ func (t *Table) ScanMoved(name []byte, leaseID int64, after Position) iter.Seq[*
 // VisitAll is an iterator over all queues, in the order of their names. visit must not modify the table.
 func (t *Table) VisitAll(visit func(*Contender) bool) {
 	t.names.Ascend(func(name string) bool {
-		for _, entry := range t.queues[name].entries {
+		for _, entry := range t.queues.Get(name).entries {
 			if !entry.isRemoved && !visit(entry.contender) {
 				return false
 			}

@@ -41,38 +41,58 @@ func (t *Table) ListGranted() []*Contender { return slices.Clone(t.granted) }
 // contenders, which differ between replicas during a range delete: the caller hashes each Origin when it is set.
 func (t *Table) GetHash() uint64 { return t.Backlog.hash + t.Groups.hash + uint64(t.RangeLossRevision) }
 
-// Encode may be called on any goroutine.
-func (s *Snapshot) Encode() []byte {
-	data := binary.AppendUvarint(nil, uint64(s.rangeLossRevision))
-	data = appendList(data, s.backlog, protowire.AppendString)
-	data = appendList(data, s.sets, func(data []byte, set *NameSet) []byte {
-		return appendList(data, set.Names, protowire.AppendBytes)
-	})
-	data = appendList(data, s.groups.unswept, func(data []byte, unswept keyRange) []byte {
-		return protowire.AppendBytes(protowire.AppendBytes(data, unswept.key), unswept.end)
-	})
-	var groups []*Group
-	s.groups.members.Ascend(func(member Member) bool {
-		if member.Compare(member.Group.Members[0]) == 0 {
-			groups = append(groups, member.Group)
-		}
-		return true
-	})
-	data = appendList(data, groups, func(data []byte, group *Group) []byte {
-		return appendList(data, group.Members, appendPosition)
-	})
-	for _, contender := range s.contenders {
-		data = contender.AppendOrigin(appendPosition(data, contender.GetPosition()))
+// Encode passes the encoding to write in small parts, each of which is valid during that call.
+// It may be called repeatedly, on any goroutine.
+func (s *Snapshot) Encode(write func(part []byte)) {
+	var buffer []byte
+	writeNumber := func(number int64) {
+		buffer = binary.AppendUvarint(buffer[:0], uint64(number))
+		write(buffer)
 	}
-	return data
+	writeBytes := func(content []byte) {
+		writeNumber(int64(len(content)))
+		write(content)
+	}
+	writeNumber(s.rangeLossRevision)
+	writeNumber(int64(len(s.backlog)))
+	for _, name := range s.backlog {
+		writeBytes([]byte(name))
+	}
+	writeNumber(int64(len(s.sets)))
+	for _, set := range s.sets {
+		writeNumber(int64(len(set.Names)))
+		for _, name := range set.Names {
+			writeBytes(name)
+		}
+	}
+	writeNumber(int64(len(s.groups.unswept)))
+	for _, unswept := range s.groups.unswept {
+		writeBytes(unswept.key)
+		writeBytes(unswept.end)
+	}
+	var groupCount int64
+	for range s.groups.visitGroups {
+		groupCount++
+	}
+	writeNumber(groupCount)
+	for group := range s.groups.visitGroups {
+		writeNumber(int64(len(group.Members)))
+		for _, position := range group.Members {
+			buffer = appendPosition(buffer[:0], position)
+			write(buffer)
+		}
+	}
+	for _, contender := range s.contenders {
+		buffer = contender.AppendOrigin(appendPosition(buffer[:0], contender.GetPosition()))
+		write(buffer)
+	}
 }
 
-func appendList[Element any](data []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {
-	data = binary.AppendUvarint(data, uint64(len(elements)))
-	for _, element := range elements {
-		data = appendElement(data, element)
-	}
-	return data
+// visitGroups is an iterator in the order of the keys of the groups' first members.
+func (g *Groups) visitGroups(visit func(*Group) bool) {
+	g.members.Ascend(func(member Member) bool {
+		return member.Compare(member.Group.Members[0]) != 0 || visit(member.Group)
+	})
 }
 
 func readList[Element any](scanner *wire.Scanner, readElement func() Element) (elements []Element) {
@@ -142,46 +162,50 @@ func readOrigin(scanner *wire.Scanner) Origin {
 // all contenders of the same state.
 func (t *Table) Restore(data []byte, records []kv.KeyValue) error {
 	t.clearState()
-	type identity struct {
-		key   string
-		token int64
+	contenders := make([]*Contender, len(records))
+	for index := range records {
+		contenders[index] = NewContender(&records[index], Origin{})
 	}
-	origins := map[identity]Origin{}
+	// In this order, each list is only appended to.
+	slices.SortFunc(contenders, CompareContenders)
 	scanner := wire.Scanner{Remaining: data}
 	var sets map[string]*NameSet
 	if len(data) > 0 {
 		sets = t.readSharedState(&scanner)
 	}
-	for len(scanner.Remaining) > 0 && !scanner.IsMalformed {
-		id := identity{string(scanner.ReadBytes()), int64(scanner.ReadVarint())}
-		origins[id] = readOrigin(&scanner)
-	}
+	readOrigins(&scanner, contenders)
 	if scanner.IsMalformed {
 		return errors.New("decode contenders: the section is truncated")
 	}
-	contenders := make([]*Contender, len(records))
-	for index := range records {
-		record := &records[index]
-		origin := Origin{Form: FormClientKey}
-		if record.ContenderState != 0 {
-			origin = origins[identity{string(record.Key), record.CreateRevision}]
+	for _, contender := range contenders {
+		if contender.State == 0 {
+			contender.Origin = Origin{Form: FormClientKey}
 		}
-		if origin.Form == 0 {
-			return fmt.Errorf("decode contenders: key %q has a contender state, but no origin", record.Key)
+		if contender.Form == 0 {
+			return fmt.Errorf("decode contenders: key %q has a contender state, but no origin", contender.Key)
 		}
-		if origin.Form == FormAnyWaiter {
-			if origin.Set = sets[string(ParseName(record.Key))]; origin.Set == nil {
-				return fmt.Errorf("decode contenders: key %q is a waiter of AcquireAny, but has no name set", record.Key)
+		if contender.Form == FormAnyWaiter {
+			if contender.Set = sets[string(contender.GetName())]; contender.Set == nil {
+				return fmt.Errorf("decode contenders: key %q is a waiter of AcquireAny, but has no name set", contender.Key)
 			}
 		}
-		contenders[index] = NewContender(record, origin)
-		member, _ := t.Groups.members.Get(Member{Position: contenders[index].GetPosition()})
-		contenders[index].Group = member.Group
-	}
-	// In this order, each list is only appended to.
-	slices.SortFunc(contenders, CompareContenders)
-	for _, contender := range contenders {
+		if member, isMember := t.Groups.members.Get(Member{Position: contender.GetPosition()}); isMember {
+			contender.Group = member.Group
+			contender.Key = member.Key
+		}
 		t.Insert(contender)
 	}
 	return nil
+}
+
+// readOrigins reads the rest of scanner into contenders, which are sorted and in no table.
+func readOrigins(scanner *wire.Scanner, contenders []*Contender) {
+	comparePosition := func(contender *Contender, position Position) int { return contender.GetPosition().Compare(position) }
+	for len(scanner.Remaining) > 0 && !scanner.IsMalformed {
+		position := Position{Key: scanner.ReadBytes(), Token: int64(scanner.ReadVarint())}
+		origin := readOrigin(scanner)
+		if index, isFound := slices.BinarySearchFunc(contenders, position, comparePosition); isFound {
+			contenders[index].Origin = origin
+		}
+	}
 }

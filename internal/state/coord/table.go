@@ -11,14 +11,20 @@ import (
 	"github.com/google/btree"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/shrinkmap"
 )
 
-const treeDegree = 16
+const (
+	treeDegree = 16
+	// Table.granted shrinks once its capacity exceeds maxGrantedCapacityFactor times its length and minGrantedCapacity.
+	maxGrantedCapacityFactor = 4
+	minGrantedCapacity       = 1024
+)
 
 // Table indexes all contenders. After a large range delete it also holds deleted ones, until the store has visited
 // their keys. Those differ between replicas, so its user must check each result against the store.
 type Table struct {
-	queues map[string]*queue
+	queues shrinkmap.Map[string, *queue]
 	// lastQueue is nil, or the element of queues that was changed last. One command searches for it many times.
 	lastQueue *queue
 	// retired holds the queues of RetireQueue.
@@ -27,7 +33,7 @@ type Table struct {
 	names *btree.BTreeG[string]
 	// recreatedNames holds those of RecordRecreation.
 	recreatedNames *btree.BTreeG[recreatedName]
-	byLease        map[int64]*list
+	byLease        shrinkmap.Map[int64, *list]
 	// emptyList is nil, or the only empty list of byLease, that of emptyListLease. A worker's next claim reuses it.
 	emptyList      *list
 	emptyListLease int64
@@ -38,6 +44,8 @@ type Table struct {
 	// granted holds the contenders that apply grants, each at its grantedIndex, for a Snapshot.
 	granted       []*Contender
 	acquiredCount int
+	// contenderBytes is the sum of Contender.getBytes.
+	contenderBytes int64
 
 	Groups   Groups
 	NameSets NameSets
@@ -80,11 +88,11 @@ func NewTable() *Table {
 }
 
 func (t *Table) clearState() {
-	t.queues = map[string]*queue{}
+	t.queues = shrinkmap.Map[string, *queue]{}
 	t.lastQueue = nil
 	t.names = btree.NewOrderedG[string](treeDegree)
 	t.recreatedNames = btree.NewG(treeDegree, isBeforeByDeletion)
-	t.byLease = map[int64]*list{}
+	t.byLease = shrinkmap.Map[int64, *list]{}
 	t.emptyList = nil
 	t.moved = btree.NewG(treeDegree, isBeforeByLeaseAndName)
 	t.marked = btree.NewG(treeDegree, isBeforeByDeadline)
@@ -93,6 +101,7 @@ func (t *Table) clearState() {
 	t.NameSets = newNameSets()
 	t.granted = nil
 	t.acquiredCount = 0
+	t.contenderBytes = 0
 	t.Backlog = Backlog{}
 	t.RangeLossRevision = 0
 	t.holderCount.Store(0)
@@ -100,7 +109,7 @@ func (t *Table) clearState() {
 }
 
 // IsEmpty reports whether the table has no contender.
-func (t *Table) IsEmpty() bool { return len(t.queues) == 0 && len(t.retired) == 0 }
+func (t *Table) IsEmpty() bool { return t.queues.GetLength() == 0 && len(t.retired) == 0 }
 
 // HasAcquired reports whether the table has a contender of FormCoordination.
 func (t *Table) HasAcquired() bool { return t.acquiredCount > 0 }
@@ -131,6 +140,7 @@ func (t *Table) indexOrigin(contender *Contender) {
 	if contender.Form == FormCoordination {
 		t.acquiredCount++
 	}
+	t.contenderBytes += contender.getBytes()
 	t.countState(contender, 1)
 	if contender.BreakDeadline != 0 {
 		t.marked.ReplaceOrInsert(contender)
@@ -145,6 +155,7 @@ func (t *Table) unindexOrigin(contender *Contender) {
 	if contender.Form == FormCoordination {
 		t.acquiredCount--
 	}
+	t.contenderBytes -= contender.getBytes()
 	t.countState(contender, -1)
 	if contender.BreakDeadline != 0 {
 		t.marked.Delete(contender)
@@ -156,6 +167,9 @@ func (t *Table) unindexOrigin(contender *Contender) {
 		t.granted[last.grantedIndex] = last
 		t.granted[lastIndex] = nil
 		t.granted = t.granted[:lastIndex]
+		if cap(t.granted) > maxGrantedCapacityFactor*max(lastIndex, minGrantedCapacity) {
+			t.granted = slices.Clone(t.granted)
+		}
 	}
 }
 
@@ -164,7 +178,7 @@ func (t *Table) findQueue(name []byte) *queue {
 	if last := t.lastQueue; last != nil && last.name == string(name) {
 		return last
 	}
-	return t.queues[string(name)]
+	return t.queues.Get(unsafe.String(unsafe.SliceData(name), len(name)))
 }
 
 func (t *Table) insertByName(contender *Contender) {
@@ -172,7 +186,7 @@ func (t *Table) insertByName(contender *Contender) {
 	if owner == nil {
 		// The key is immutable.
 		owner = &queue{name: unsafe.String(unsafe.SliceData(contender.Key), contender.nameLength)}
-		t.queues[owner.name] = owner
+		t.queues.Set(owner.name, owner)
 		t.names.ReplaceOrInsert(owner.name)
 	}
 	t.lastQueue = owner
@@ -199,7 +213,7 @@ func (t *Table) removeByName(contender *Contender) {
 }
 
 func (t *Table) unlistQueue(owner *queue) {
-	delete(t.queues, owner.name)
+	t.queues.Delete(owner.name)
 	t.lastQueue = nil
 	t.names.Delete(owner.name)
 	t.forgetRecreation(owner)
@@ -221,14 +235,14 @@ func (t *Table) RetireQueue(contender *Contender, revision int64) {
 }
 
 func (t *Table) insertByLease(contender *Contender) {
-	contenders := t.byLease[contender.Lease]
+	contenders := t.byLease.Get(contender.Lease)
 	switch contenders {
 	case nil:
 		contenders = t.unlistEmptyList()
 		if contenders == nil {
 			contenders = new(list)
 		}
-		t.byLease[contender.Lease] = contenders
+		t.byLease.Set(contender.Lease, contenders)
 	case t.emptyList:
 		t.emptyList = nil
 	}
@@ -239,7 +253,7 @@ func (t *Table) insertByLease(contender *Contender) {
 }
 
 func (t *Table) removeByLease(contender *Contender) {
-	contenders := t.byLease[contender.Lease]
+	contenders := t.byLease.Get(contender.Lease)
 	contenders.removeContender(contender)
 	if contenders.isEmpty() {
 		t.unlistEmptyList()
@@ -255,7 +269,7 @@ func (t *Table) removeByLease(contender *Contender) {
 func (t *Table) unlistEmptyList() *list {
 	removed := t.emptyList
 	if removed != nil {
-		delete(t.byLease, t.emptyListLease)
+		t.byLease.Delete(t.emptyListLease)
 		t.emptyList = nil
 	}
 	return removed
@@ -288,7 +302,7 @@ func (t *Table) ReplaceOrigin(contender *Contender, origin Origin) *Contender {
 	owner.replaceContender(replacement)
 	owner.linkContender(replacement)
 	t.indexOrigin(replacement)
-	t.byLease[contender.Lease].replaceContender(replacement)
+	t.byLease.Get(contender.Lease).replaceContender(replacement)
 	if contender.isMoved() {
 		t.moved.ReplaceOrInsert(replacement)
 	}

@@ -123,17 +123,22 @@ func FuzzRestore(f *testing.F) {
 	source := NewTable()
 	source.Insert(NewContender(&records[0], Origin{Form: FormCoordination, User: "alice", BreakDeadline: 9}))
 	source.Backlog.Push([]byte("b"))
-	f.Add(source.TakeSnapshot().Encode())
+	f.Add(encodeTable(source))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table := NewTable()
 		if table.Restore(data, records) != nil {
 			return
 		}
 		restored := NewTable()
-		err := restored.Restore(table.TakeSnapshot().Encode(), records)
+		err := restored.Restore(encodeTable(table), records)
 		if err != nil || restored.GetHash() != table.GetHash() ||
 			restored.Find(&records[0]).Origin != table.Find(&records[0]).Origin {
 			t.Fatalf("a second restoration differs from the first; its error is %v", err)
 		}
 	})
+}
+
+func encodeTable(table *Table) (data []byte) {
+	table.TakeSnapshot().Encode(func(part []byte) { data = append(data, part...) })
+	return data
 }

@@ -67,7 +67,6 @@ func countSections(version Version) int {
 type Capture struct {
 	store         *mvcc.Capture
 	leases        *lease.Snapshot
-	leaseCount    int
 	largeLeaseIDs []int64
 	costBuckets   leakyBuckets
 	authState     *auth.State
@@ -78,7 +77,7 @@ type Capture struct {
 
 	locks               *coord.Snapshot
 	queues              *workqueue.Snapshot
-	lockCalls           []byte
+	lockCalls           sectionEncoder
 	origin              *Origin
 	maxHolderTTLSeconds int64
 
@@ -92,50 +91,46 @@ func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
-		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
+		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
 		queues:    m.queues.TakeSnapshot(),
-		lockCalls: m.lockCalls.Encode(),
+		lockCalls: m.lockCalls.TakeSnapshot().Encode,
 	}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
 func (c *Capture) BuildImage() kv.Image { return c.extendImage(c.store.BuildImage()) }
 
-// extendImage adds the header and the sections to the store's image.
+// extendImage adds the header and the sections to the store's image. The result does not refer to c, which keeps all
+// chunks in memory.
 func (c *Capture) extendImage(image kv.Image) kv.Image {
-	var sections [sectionCount][]byte
-	sections[leaseSection] = make([]byte, 0, c.leaseCount*lease.RecordBytes)
-	for target := range c.leases.VisitLeases {
-		sections[leaseSection] = lease.AppendLease(sections[leaseSection], target)
+	sections := [sectionCount]sectionEncoder{
+		leaseSection:            c.leases.Encode,
+		authSection:             newBytesEncoder(c.authState.Encode()),
+		sessionSection:          newBytesEncoder(c.sessions),
+		tokenExtensionSection:   newBytesEncoder(c.tokenExtensions),
+		costBucketSection:       newBytesEncoder(c.costBuckets.encodeLevels()),
+		sessionRunSection:       newBytesEncoder(c.sessionRuns),
+		quotaSection:            newBytesEncoder(c.quotas),
+		version4RevisionSection: newBytesEncoder(wire.AppendInt(nil, 1, c.version4Revision)),
+		changeHashSection:       newBytesEncoder(wire.AppendInt(nil, 1, int64(c.changeHash))),
+		largeLeaseSection:       newBytesEncoder(lease.EncodeLargeIDs(c.largeLeaseIDs)),
+		restoreSection:          newBytesEncoder(encodeRestoreState(c.maxHolderTTLSeconds, c.origin)),
+		lockSection:             c.locks.Encode,
+		leaseLockStateSection:   c.leases.EncodeLockStates,
+		lockCallSection:         c.lockCalls,
+		queueSection:            c.queues.Encode,
 	}
-	sections[largeLeaseSection] = lease.EncodeLargeIDs(c.largeLeaseIDs)
-	sections[costBucketSection] = c.costBuckets.encodeLevels()
-	sections[authSection] = c.authState.Encode()
-	sections[quotaSection] = c.quotas
-	sections[version4RevisionSection] = wire.AppendInt(nil, 1, c.version4Revision)
-	sections[changeHashSection] = wire.AppendInt(nil, 1, int64(c.changeHash))
-	sections[sessionSection] = c.sessions
-	sections[sessionRunSection] = c.sessionRuns
-	sections[tokenExtensionSection] = c.tokenExtensions
-	sections[restoreSection] = encodeRestoreState(c.maxHolderTTLSeconds, c.origin)
-	sections[lockSection] = c.locks.Encode()
-	sections[queueSection] = c.queues.Encode()
-	sections[lockCallSection] = c.lockCalls
-	sections[leaseLockStateSection] = c.leases.EncodeLockStates()
-	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
-	for _, section := range sections[:countSections(c.version)] {
-		parts = append(parts, protowire.AppendVarint(nil, uint64(len(section))), section)
-	}
-	image.Metadata = slices.Concat(append(parts, image.Metadata)...)
+	header := binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))
+	image.Tables = buildTables(header, sections[:countSections(c.version)])
 	return image
 }
 
 // Restore replaces the machine's content by image. After an error the machine must not be used.
 // The next entry's log time must not be below the image's, which GetLogTime returns.
 func (m *Machine) Restore(image kv.Image) error {
-	metadata := image.Metadata
+	metadata := image.JoinMetadata()
 	if len(metadata) < imageHeaderBytes {
 		return fmt.Errorf("restore state machine: metadata has %d bytes, expected at least %d", len(metadata), imageHeaderBytes)
 	}
@@ -171,7 +166,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
 	logTime := time.Duration(binary.LittleEndian.Uint64(metadata[1:]))
-	storeImage := kv.Image{Metadata: remaining, Chunks: image.Chunks}
+	// The store keeps parts of its metadata, which must not keep the sections in memory.
+	storeImage := kv.Image{Metadata: slices.Clone(remaining), Chunks: image.Chunks}
 	if err := m.restoreStore(storeImage, leases, quotas, &sections, logTime); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
@@ -182,6 +178,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	m.version.Store(uint32(version))
+	m.peakKeyCount = 0
+	m.publishTableBytes()
 	if version < VersionContenders {
 		return m.indexRestoredMoves()
 	}

@@ -9,9 +9,6 @@ import (
 	"quorate/internal/wire"
 )
 
-// leaseBytes is the memory of a lease: its slot, index entry and queue entry, and its part of a snapshot.
-const leaseBytes = 256
-
 func (m *Machine) applyLeaseGrant(request []byte) error {
 	id, ttlSeconds, err := wire.DecodeGrant(request)
 	switch {
@@ -117,11 +114,4 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 // Any goroutine may call it.
 func (m *Machine) GetLeaseCounts() (liveCount int, expiredCount uint64) {
 	return int(m.leaseCount.Load()), m.expiredCount.Load()
-}
-
-// GetDataBytes returns the size that the quota limits: the current keys and values, their overhead, the leases,
-// the users and roles, and the table of queues. Any goroutine may call it.
-func (m *Machine) GetDataBytes() int64 {
-	return m.store.GetSizes().LiveBytes + leaseBytes*m.leaseCount.Load() + m.GetAuthState().GetBytes() +
-		m.queues.GetBytes()
 }

@@ -68,6 +68,8 @@ type Machine struct {
 	logTime    atomic.Int64
 	_          cacheline.Padding
 	leaseCount atomic.Int64
+	// tableBytes is the part of GetDataBytes that publishTableBytes computes.
+	tableBytes atomic.Int64
 	_          cacheline.Padding
 
 	// leaseMutex is held while a command, an expiry or a pending range delete runs, and while a lease query copies its result.
@@ -99,6 +101,8 @@ type Machine struct {
 	changeHash uint64
 	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since VersionCoordination.
 	maxHolderTTLSeconds int64
+	// peakKeyCount is the highest number of keys since the store was loaded.
+	peakKeyCount int64
 	// isImported marks state that was read from etcd, whose renewals left no record. An image does not hold it.
 	isImported bool
 
@@ -201,6 +205,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.advanceLockCalls(previous, logTime)
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
+	m.publishTableBytes()
 }
 
 // Apply decodes and executes one command. result is nil if no local client waits; no response is built then.
@@ -264,6 +269,9 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 				endCost = 0
 			}
 			c.ReleaseMemory()
+			if c.Kind != command.KindLeaseRenew {
+				m.publishTableBytes()
+			}
 			if receiveResult != nil {
 				receiveResult(result)
 			}
@@ -415,6 +423,7 @@ func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool)
 	if m.store.HasPendingDeletion() {
 		m.leaseMutex.Lock()
 		defer m.leaseMutex.Unlock()
+		defer m.publishTableBytes()
 	}
 	return maintain(m.store)
 }

@@ -244,9 +244,10 @@ func TestRestoreRejectsTruncatedMetadata(t *testing.T) {
 	m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 5})
 	m.applyRequest(buildPut("a", 1))
 	image := m.Capture().BuildImage()
-	for length := range len(image.Metadata) - len(m.GetStore().Capture().BuildImage().Metadata) + 1 {
-		if New().Restore(kv.Image{Metadata: image.Metadata[:length], Chunks: image.Chunks}) == nil {
-			t.Fatalf("Restore accepted %d of %d metadata bytes", length, len(image.Metadata))
+	metadata := image.JoinMetadata()
+	for length := range len(metadata) - len(m.GetStore().Capture().BuildImage().Metadata) + 1 {
+		if New().Restore(kv.Image{Metadata: metadata[:length], Chunks: image.Chunks}) == nil {
+			t.Fatalf("Restore accepted %d of %d metadata bytes", length, len(metadata))
 		}
 	}
 }

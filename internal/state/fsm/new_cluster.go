@@ -40,7 +40,7 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 func (c *Capture) BuildBackupImage(unusedSigningKey []byte, clusterID uint64) kv.Image {
 	c.sessions = nil
 	c.sessionRuns = nil
-	c.lockCalls = nil
+	c.lockCalls = newBytesEncoder(nil)
 	return c.BuildReplayableImage(unusedSigningKey, clusterID)
 }
 

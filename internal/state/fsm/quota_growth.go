@@ -5,6 +5,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
+	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
@@ -16,7 +17,7 @@ import (
 const maxWorkerBytes = maxOwnerBytes + 4*maxIdentifierBytes
 
 // GetLeaseBytes returns the part of GetDataBytes that the leases take. Any goroutine may call it.
-func (m *Machine) GetLeaseBytes() int64 { return leaseBytes * m.leaseCount.Load() }
+func (m *Machine) GetLeaseBytes() int64 { return lease.UsedSlotBytes * m.leaseCount.Load() }
 
 // GetClaimBytes returns an upper bound of the memory of the workers that have a job. Any goroutine may call it.
 func (m *Machine) GetClaimBytes() int64 {

@@ -66,17 +66,17 @@ func (t *Table) growLockStates() {
 	}
 }
 
-// EncodeLockStates returns the LockState of each lease that has one, in no particular order.
-func (s *Snapshot) EncodeLockStates() (data []byte) {
+// EncodeLockStates is Encode for the LockState of each lease that has one.
+func (s *Snapshot) EncodeLockStates(write func(part []byte)) {
+	buffer := make([]byte, 0, lockStateBytes)
 	for slotIndex := range s.lockStates.length {
 		if lease := s.slots.getElement(slotIndex); lease.HasFlag(flagHasLockState) {
-			data = s.lockStates.getElement(slotIndex).appendEncoding(data, lease.ID)
+			write(s.lockStates.getElement(slotIndex).appendEncoding(buffer, lease.ID))
 		}
 	}
-	return data
 }
 
-// RestoreLockStates sets the states in the result of EncodeLockStates. It must directly follow DecodeTable.
+// RestoreLockStates sets the states in the output of EncodeLockStates. It must directly follow DecodeTable.
 func (t *Table) RestoreLockStates(data []byte) error {
 	// DecodeTable has restored flagHasLockState, with which GetLockState reads the array.
 	for lease := range t.VisitLeases {

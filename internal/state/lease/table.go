@@ -221,3 +221,25 @@ func (s *Snapshot) VisitLeases(visit func(*Lease) bool) {
 		}
 	}
 }
+
+// Encode passes each lease to write, in the encoding of DecodeTable and in no particular order. A part is valid during
+// that call.
+func (s *Snapshot) Encode(write func(part []byte)) {
+	buffer := make([]byte, 0, RecordBytes)
+	for target := range s.VisitLeases {
+		write(AppendLease(buffer, target))
+	}
+}
+
+// The memory of a lease is that of its slot, its index entry and its queue entry, which stay for a later lease, and
+// that of its part of an image.
+const (
+	UsedSlotBytes = 256
+	freeSlotBytes = 152
+)
+
+// GetBytes estimates the memory of the leases.
+func (t *Table) GetBytes() int64 { return UsedSlotBytes * int64(t.GetCount()) }
+
+// GetSpareBytes estimates the memory that ended leases have left.
+func (t *Table) GetSpareBytes() int64 { return freeSlotBytes * int64(t.freeSlots.length) }

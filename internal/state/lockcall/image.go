@@ -2,9 +2,9 @@ package lockcall
 
 import (
 	"cmp"
+	"container/list"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,7 +14,7 @@ import (
 
 var errMalformedImage = errors.New("the records of lock calls are malformed")
 
-// Encode returns the table's image, whose numbers are varints:
+// Snapshot is the state of a Table at one time. The numbers of its encoding are varints:
 //
 //	last registration
 //	key count | for each: token, length, key
@@ -23,28 +23,74 @@ var errMalformedImage = errors.New("the records of lock calls are malformed")
 //	                  call count | for each: number, token
 //
 // The idle processes come first and the stopped ones last, both in their order.
-func (t *Table) Encode() []byte {
-	data := appendNumbers(nil, t.lastRegistration, uint64(len(t.records)))
-	for element := t.sweepOrder.Front(); element != nil; element = element.Next() {
-		record := element.Value.(*keyRecord)
-		data = protowire.AppendString(appendNumbers(data, uint64(record.Token)), record.Name)
+type Snapshot struct {
+	lastRegistration uint64
+	records          []*keyRecord
+	abandonedTokens  []int64
+	processes        []processSnapshot
+}
+
+type processSnapshot struct {
+	// header is the encoding of all that precedes calls.
+	header []byte
+	calls  []*call
+}
+
+// TakeSnapshot copies one pointer per key and call.
+func (t *Table) TakeSnapshot() *Snapshot {
+	s := &Snapshot{lastRegistration: t.lastRegistration, abandonedTokens: slices.Clone(t.abandonedTokens)}
+	s.records = listElements[*keyRecord](&t.sweepOrder)
+	for _, p := range listElements[*process](&t.idleProcesses) {
+		s.processes = append(s.processes, p.takeSnapshot())
 	}
-	data = appendNumbers(data, uint64(len(t.abandonedTokens)))
-	for _, token := range t.abandonedTokens {
-		data = appendNumbers(data, uint64(token))
-	}
-	for element := t.idleProcesses.Front(); element != nil; element = element.Next() {
-		data = element.Value.(*process).appendImage(data)
-	}
-	running := slices.SortedFunc(maps.Values(t.processes), func(left, right *process) int {
+	running := slices.SortedFunc(t.processes.VisitValues, func(left, right *process) int {
 		return cmp.Compare(left.registration, right.registration)
 	})
 	for _, p := range append(running, t.stoppedProcesses...) {
 		if p.idleElement == nil {
-			data = p.appendImage(data)
+			s.processes = append(s.processes, p.takeSnapshot())
 		}
 	}
-	return data
+	return s
+}
+
+func listElements[Element any](source *list.List) []Element {
+	elements := make([]Element, 0, source.Len())
+	for element := source.Front(); element != nil; element = element.Next() {
+		elements = append(elements, element.Value.(Element))
+	}
+	return elements
+}
+
+func (p *process) takeSnapshot() processSnapshot {
+	header := protowire.AppendBytes(nil, p.processID[:])
+	header = appendNumbers(header, p.memberID, p.registration, p.maxLeftNumber, uint64(p.stopRevision), uint64(p.calls.Len()))
+	return processSnapshot{header, listElements[*call](&p.calls)}
+}
+
+// Encode passes the encoding to write in small parts, each of which is valid during that call.
+// It may be called repeatedly, on any goroutine.
+func (s *Snapshot) Encode(write func(part []byte)) {
+	var buffer []byte
+	writeNumbers := func(numbers ...uint64) {
+		buffer = appendNumbers(buffer[:0], numbers...)
+		write(buffer)
+	}
+	writeNumbers(s.lastRegistration, uint64(len(s.records)))
+	for _, record := range s.records {
+		buffer = protowire.AppendString(appendNumbers(buffer[:0], uint64(record.Token)), record.Name)
+		write(buffer)
+	}
+	writeNumbers(uint64(len(s.abandonedTokens)))
+	for _, token := range s.abandonedTokens {
+		writeNumbers(uint64(token))
+	}
+	for _, p := range s.processes {
+		write(p.header)
+		for _, encoded := range p.calls {
+			writeNumbers(encoded.number, uint64(encoded.record.Token))
+		}
+	}
 }
 
 func appendNumbers(data []byte, numbers ...uint64) []byte {
@@ -54,17 +100,7 @@ func appendNumbers(data []byte, numbers ...uint64) []byte {
 	return data
 }
 
-func (p *process) appendImage(data []byte) []byte {
-	data = protowire.AppendBytes(data, p.processID[:])
-	data = appendNumbers(data, p.memberID, p.registration, p.maxLeftNumber, uint64(p.stopRevision), uint64(p.calls.Len()))
-	for element := p.calls.Front(); element != nil; element = element.Next() {
-		encoded := element.Value.(*call)
-		data = appendNumbers(data, encoded.number, uint64(encoded.record.Token))
-	}
-	return data
-}
-
-// DecodeTable is the inverse of Encode. No bytes are an empty table.
+// DecodeTable is the inverse of Snapshot.Encode. No bytes are an empty table.
 func DecodeTable(data []byte) (*Table, error) {
 	t := NewTable()
 	if len(data) == 0 {
@@ -74,7 +110,7 @@ func DecodeTable(data []byte) (*Table, error) {
 	t.lastRegistration = scanner.ReadVarint()
 	for count := scanner.ReadVarint(); count > 0 && !scanner.IsMalformed; count-- {
 		token := int64(scanner.ReadVarint())
-		if t.records[token] != nil {
+		if t.records.Get(token) != nil {
 			return nil, errMalformedImage
 		}
 		t.addRecord(Key{Name: string(scanner.ReadBytes()), Token: token})
@@ -106,8 +142,8 @@ func (t *Table) decodeProcess(scanner *wire.Scanner) (isValid bool) {
 	t.addProcess(p)
 	for count := scanner.ReadVarint(); count > 0; count-- {
 		number := scanner.ReadVarint()
-		record := t.records[int64(scanner.ReadVarint())]
-		if record == nil || scanner.IsMalformed || p.callsByNumber[number] != nil {
+		record := t.records.Get(int64(scanner.ReadVarint()))
+		if record == nil || scanner.IsMalformed || t.calls.Get(callID{p, number}) != nil {
 			return false
 		}
 		t.addCall(p, number, record)

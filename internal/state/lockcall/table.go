@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"quorate/internal/state/shrinkmap"
 )
 
 // The limits are part of the log format. Each key's first call is bounded by the key's own quota.
@@ -45,22 +47,27 @@ type process struct {
 	// maxLeftNumber is the highest call number that has left.
 	maxLeftNumber uint64
 	// stopRevision is the store's revision at the process's stop, or 0 while it runs.
-	stopRevision  int64
-	callsByNumber map[uint64]*call
+	stopRevision int64
 	// calls holds each *call in the order of its arrival.
 	calls list.List
 	// idleElement is in Table.idleProcesses while a running process has no call.
 	idleElement *list.Element
 }
 
-type call struct {
+type callID struct {
 	process *process
 	number  uint64
+}
+
+// call never changes, because a Snapshot shares it.
+type call struct {
+	callID
 	record  *keyRecord
 	element *list.Element
 }
 
 type keyRecord struct {
+	// Key never changes, because a Snapshot shares it.
 	Key
 	calls []*call
 	// element is in Table.sweepOrder.
@@ -70,24 +77,31 @@ type keyRecord struct {
 // Table is replicated state.
 type Table struct {
 	// processes holds the running ones.
-	processes map[ProcessID]*process
+	processes shrinkmap.Map[ProcessID, *process]
+	calls     shrinkmap.Map[callID, *call]
 	// idleProcesses holds each running *process without a call, in the order of eviction.
 	idleProcesses list.List
 	// stoppedProcesses and abandonedTokens are the backlog of TakeAbandonedKeys.
 	stoppedProcesses []*process
 	abandonedTokens  []int64
-	records          map[int64]*keyRecord
+	records          shrinkmap.Map[int64, *keyRecord]
 	// sweepOrder holds each *keyRecord.
 	sweepOrder       list.List
 	lastRegistration uint64
-	callCount        int
+	// keyBytes is the total length of the keys of records.
+	keyBytes int
 	// hash is the sum of the hashes of all processes, calls and abandoned tokens.
 	hash uint64
 }
 
 // NewTable returns an empty table.
-func NewTable() *Table {
-	return &Table{processes: map[ProcessID]*process{}, records: map[int64]*keyRecord{}}
+func NewTable() *Table { return new(Table) }
+
+// GetBytes estimates the memory of the table, with its part of an image that is saved or loaded.
+func (t *Table) GetBytes() int64 {
+	const processBytes, recordBytes, callBytes = 288, 176, 176
+	return int64(processBytes*(t.processes.GetLength()+len(t.stoppedProcesses)) + recordBytes*t.records.GetLength() +
+		callBytes*t.calls.GetLength() + 2*t.keyBytes)
 }
 
 func hashNumbers(numbers ...uint64) uint64 {
@@ -108,25 +122,25 @@ func (c *call) computeHash() uint64 {
 
 // GetHash returns 0 for a table that was never used.
 func (t *Table) GetHash() uint64 {
-	return t.hash + t.lastRegistration + uint64(len(t.records))<<32
+	return t.hash + t.lastRegistration + uint64(t.records.GetLength())<<32
 }
 
 // GetRecordCount returns the number of recorded keys, including deleted ones that SweepRecords has not reached.
-func (t *Table) GetRecordCount() int { return len(t.records) }
+func (t *Table) GetRecordCount() int { return t.records.GetLength() }
 
 // HasProcess reports whether the process is registered and running.
-func (t *Table) HasProcess(processID ProcessID) bool { return t.processes[processID] != nil }
+func (t *Table) HasProcess(processID ProcessID) bool { return t.processes.Get(processID) != nil }
 
 // ListProcesses returns the running processes of a member, the oldest first.
 func (t *Table) ListProcesses(memberID uint64) []ProcessID {
 	var processIDs []ProcessID
-	for processID, p := range t.processes {
+	for p := range t.processes.VisitValues {
 		if p.memberID == memberID {
-			processIDs = append(processIDs, processID)
+			processIDs = append(processIDs, p.processID)
 		}
 	}
 	slices.SortFunc(processIDs, func(left, right ProcessID) int {
-		return cmp.Compare(t.processes[left].registration, t.processes[right].registration)
+		return cmp.Compare(t.processes.Get(left).registration, t.processes.Get(right).registration)
 	})
 	return processIDs
 }
@@ -135,7 +149,7 @@ func (t *Table) ListProcesses(memberID uint64) []ProcessID {
 // It registers an unknown process. A delayed call of a stopped or evicted process names an earlier registration,
 // so neither needs a tombstone.
 func (t *Table) AdmitCall(processID ProcessID, memberID, registration, number uint64) (current uint64, isAdmitted bool) {
-	p := t.processes[processID]
+	p := t.processes.Get(processID)
 	if p == nil {
 		t.lastRegistration++
 		t.addProcess(&process{processID: processID, memberID: memberID, registration: t.lastRegistration})
@@ -144,7 +158,7 @@ func (t *Table) AdmitCall(processID ProcessID, memberID, registration, number ui
 		}
 		return t.lastRegistration, false
 	}
-	return p.registration, registration == p.registration && number > p.maxLeftNumber && p.callsByNumber[number] == nil
+	return p.registration, registration == p.registration && number > p.maxLeftNumber && t.calls.Get(callID{p, number}) == nil
 }
 
 func (t *Table) addProcess(p *process) {
@@ -153,13 +167,13 @@ func (t *Table) addProcess(p *process) {
 		t.stoppedProcesses = append(t.stoppedProcesses, p)
 		return
 	}
-	t.processes[p.processID] = p
+	t.processes.Set(p.processID, p)
 	p.idleElement = t.idleProcesses.PushBack(p)
 }
 
 func (t *Table) removeRunningProcess(p *process) {
 	t.hash -= p.computeHash()
-	delete(t.processes, p.processID)
+	t.processes.Delete(p.processID)
 	t.markProcessBusy(p)
 }
 
@@ -172,20 +186,21 @@ func (t *Table) markProcessBusy(p *process) {
 
 // AddCreator records an admitted call that has created key.
 func (t *Table) AddCreator(processID ProcessID, number uint64, key Key) {
-	t.addCall(t.processes[processID], number, t.addRecord(key))
+	t.addCall(t.processes.Get(processID), number, t.addRecord(key))
 }
 
 func (t *Table) addRecord(key Key) *keyRecord {
 	record := &keyRecord{Key: key}
 	record.element = t.sweepOrder.PushBack(record)
-	t.records[key.Token] = record
+	t.records.Set(key.Token, record)
+	t.keyBytes += len(key.Name)
 	return record
 }
 
 // SweepRecords inspects the next maxCount records in rotation, and removes those whose key no longer exists.
 // Two for each AddCreator keep the table at about twice the existing keys.
 func (t *Table) SweepRecords(maxCount int, exists func(Key) bool) {
-	for range min(maxCount, len(t.records)) {
+	for range min(maxCount, t.records.GetLength()) {
 		record := t.sweepOrder.Front().Value.(*keyRecord)
 		if exists(record.Key) {
 			t.sweepOrder.MoveToBack(record.element)
@@ -197,27 +212,23 @@ func (t *Table) SweepRecords(maxCount int, exists func(Key) bool) {
 
 // CanAddSharer reports whether the limits allow AddSharer.
 func (t *Table) CanAddSharer(token int64) bool {
-	record := t.records[token]
-	return record == nil || len(record.calls) < MaxCallsPerKey && t.callCount-len(t.records) < maxSharingCallCount
+	record := t.records.Get(token)
+	return record == nil || len(record.calls) < MaxCallsPerKey && t.calls.GetLength()-t.records.GetLength() < maxSharingCallCount
 }
 
 // AddSharer records an admitted call on an existing key, unless that has no record.
 func (t *Table) AddSharer(processID ProcessID, number uint64, token int64) {
-	if record := t.records[token]; record != nil {
-		t.addCall(t.processes[processID], number, record)
+	if record := t.records.Get(token); record != nil {
+		t.addCall(t.processes.Get(processID), number, record)
 	}
 }
 
 func (t *Table) addCall(p *process, number uint64, record *keyRecord) {
-	added := &call{process: p, number: number, record: record}
+	added := &call{callID: callID{p, number}, record: record}
 	added.element = p.calls.PushBack(added)
-	if p.callsByNumber == nil {
-		p.callsByNumber = map[uint64]*call{}
-	}
-	p.callsByNumber[number] = added
+	t.calls.Set(added.callID, added)
 	record.calls = append(record.calls, added)
 	t.markProcessBusy(p)
-	t.callCount++
 	t.hash += added.computeHash()
 }
 
@@ -225,22 +236,21 @@ func (t *Table) addCall(p *process, number uint64, record *keyRecord) {
 func (t *Table) removeFromProcess(removed *call) {
 	p := removed.process
 	t.hash -= removed.computeHash()
-	t.callCount--
 	p.calls.Remove(removed.element)
-	delete(p.callsByNumber, removed.number)
+	t.calls.Delete(removed.callID)
 	if p.calls.Len() == 0 && p.stopRevision == 0 {
-		p.callsByNumber = nil
 		p.idleElement = t.idleProcesses.PushBack(p)
 	}
 }
 
 // RemoveRecord ensures that no failed call deletes the key with token.
 func (t *Table) RemoveRecord(token int64) {
-	record := t.records[token]
+	record := t.records.Get(token)
 	if record == nil {
 		return
 	}
-	delete(t.records, token)
+	t.records.Delete(token)
+	t.keyBytes -= len(record.Name)
 	t.sweepOrder.Remove(record.element)
 	// The order of record.calls is not in the image, so it must not decide the order of eviction.
 	slices.SortFunc(record.calls, func(left, right *call) int {
@@ -253,14 +263,14 @@ func (t *Table) RemoveRecord(token int64) {
 
 // LeaveCalls removes failed calls, and rejects those of their numbers that have not arrived yet.
 func (t *Table) LeaveCalls(processID ProcessID, numbers []uint64) {
-	p := t.processes[processID]
+	p := t.processes.Get(processID)
 	if p == nil {
 		return
 	}
 	t.hash -= p.computeHash()
 	for _, number := range numbers {
 		p.maxLeftNumber = max(p.maxLeftNumber, number)
-		if left := p.callsByNumber[number]; left != nil {
+		if left := t.calls.Get(callID{p, number}); left != nil {
 			t.leaveCall(left)
 		}
 	}
@@ -284,7 +294,7 @@ func (t *Table) addAbandonedToken(token int64) {
 // StopProcess makes all calls of a dead process leave, except from the keys that had been granted at revision,
 // which is the current one. Their callers may hold those locks. TakeAbandonedKeys does the work.
 func (t *Table) StopProcess(processID ProcessID, revision int64) {
-	if p := t.processes[processID]; p != nil {
+	if p := t.processes.Get(processID); p != nil {
 		t.removeRunningProcess(p)
 		p.stopRevision = revision
 		t.addProcess(p)
@@ -294,7 +304,7 @@ func (t *Table) StopProcess(processID ProcessID, revision int64) {
 // ResolveStoppedCalls must precede another call's write of a key, after which wasGranted could not tell its former
 // state.
 func (t *Table) ResolveStoppedCalls(token int64, wasGranted GrantCheck) {
-	record := t.records[token]
+	record := t.records.Get(token)
 	if record == nil {
 		return
 	}
@@ -319,7 +329,7 @@ func (t *Table) TakeAbandonedKeys(maxCount int, wasGranted GrantCheck) []Key {
 	tokenCount := min(maxCount, len(t.abandonedTokens))
 	for _, token := range t.abandonedTokens[:tokenCount] {
 		t.hash -= hashNumbers(uint64(token))
-		if record := t.records[token]; record != nil && len(record.calls) == 0 {
+		if record := t.records.Get(token); record != nil && len(record.calls) == 0 {
 			t.RemoveRecord(token)
 			keys = append(keys, record.Key)
 		}

@@ -19,8 +19,8 @@ func TestOnlyIdleProcessesAreEvicted(t *testing.T) {
 	for number := range maxIdleProcessCount {
 		table.AdmitCall(newProcessID(3+number), 0, 0, 1)
 	}
-	if !table.HasProcess(busy) || table.HasProcess(idle) || len(table.processes) != maxIdleProcessCount+1 {
-		t.Fatalf("%d processes remain, expected the busy one and the %d newest", len(table.processes), maxIdleProcessCount)
+	if !table.HasProcess(busy) || table.HasProcess(idle) || table.processes.GetLength() != maxIdleProcessCount+1 {
+		t.Fatalf("%d processes remain, expected the busy one and the %d newest", table.processes.GetLength(), maxIdleProcessCount)
 	}
 	for range 2 {
 		if _, isAdmitted := table.AdmitCall(idle, 0, idleRegistration, 2); isAdmitted {
@@ -37,17 +37,22 @@ func FuzzDecodeTable(f *testing.F) {
 	}
 	table.LeaveCalls(newProcessID(0), []uint64{2})
 	table.StopProcess(newProcessID(1), 9)
-	f.Add(table.Encode())
+	f.Add(encodeTable(table))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := DecodeTable(data)
 		if err != nil {
 			return
 		}
-		if _, err := DecodeTable(decoded.Encode()); err != nil {
+		if _, err := DecodeTable(encodeTable(decoded)); err != nil {
 			t.Fatalf("decode the image of a decoded table: %v", err)
 		}
-		if bytes.Equal(data, table.Encode()) && decoded.GetHash() != table.GetHash() {
+		if bytes.Equal(data, encodeTable(table)) && decoded.GetHash() != table.GetHash() {
 			t.Fatalf("hash is %x, expected %x", decoded.GetHash(), table.GetHash())
 		}
 	})
+}
+
+func encodeTable(table *Table) (data []byte) {
+	table.TakeSnapshot().Encode(func(part []byte) { data = append(data, part...) })
+	return data
 }

@@ -265,3 +265,11 @@ func (t *Table) Restore(data []byte) error {
 	}
 	return nil
 }
+
+// GetBytes estimates the memory of the table. It counts the outcomes twice, because an image holds a copy.
+func (t *Table) GetBytes() int64 {
+	const clientSessionBytes, proxySessionBytes = 256, 768
+	proxySessionCount := len(t.sessions) - len(t.clientSessions)
+	return int64(clientSessionBytes*len(t.clientSessions) + proxySessionBytes*proxySessionCount +
+		2*(t.outcomeBytes+t.clientAccount.outcomeBytes))
+}

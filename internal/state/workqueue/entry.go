@@ -79,6 +79,9 @@ func isBefore(left, right *Entry) bool {
 
 func getBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
+// getString is for a lookup, during which data does not change.
+func getString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
 // GetItemKey returns ItemKey, which the caller must not modify.
 func (e *Entry) GetItemKey() []byte { return getBytes(e.ItemKey) }
 

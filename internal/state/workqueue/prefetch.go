@@ -31,7 +31,7 @@ func (t *Table) PrefetchFirst(burst *cacheline.Burst, name []byte, state State, 
 func (t *Table) PrefetchReadyItems(name []byte, keys [][]byte) {
 	if set := t.getSet(name, StateReady); set != nil {
 		for _, key := range keys {
-			_ = set.byItemKey[string(key)]
+			_ = set.byItemKey.Get(getString(key))
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (t *Table) GetClaimedBytes() int64 { return t.itemBytes[StateClaimed].Load(
 
 // RestoreItemSizes must follow Restore, and precede TakeSnapshot. getSize returns the argument of SetItemSize.
 func (t *Table) RestoreItemSizes(getSize func(name []byte, item *Entry) int) {
-	for _, owner := range t.queues {
+	for owner := range t.queues.VisitValues {
 		for _, state := range [...]State{StateClaimed, StateReady, StateExhausted} {
 			if owner.sets[state].count == 0 {
 				continue

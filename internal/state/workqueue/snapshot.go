@@ -29,7 +29,7 @@ type snapshotSet struct {
 func (t *Table) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{sweep: t.sweep}
 	t.names.Ascend(func(name string) bool {
-		sets := &t.queues[name].sets
+		sets := &t.queues.Get(name).sets
 		for state := range sets {
 			if sets[state].count > 0 {
 				snapshot.sets = append(snapshot.sets, snapshotSet{name, sets[state].tree.Clone()})
@@ -40,14 +40,17 @@ func (t *Table) TakeSnapshot() *Snapshot {
 	return snapshot
 }
 
-// Encode may be called on any goroutine.
-func (s *Snapshot) Encode() []byte {
+// Encode passes the encoding to write in small parts, each of which is valid during that call.
+// It may be called repeatedly, on any goroutine.
+func (s *Snapshot) Encode(write func(part []byte)) {
 	data := s.sweep.appendEncoding(nil)
+	write(data)
 	var previous Policy
 	for _, set := range s.sets {
-		data = binary.AppendUvarint(protowire.AppendString(data, set.name), uint64(set.tree.Len()))
+		data = binary.AppendUvarint(protowire.AppendString(data[:0], set.name), uint64(set.tree.Len()))
+		write(data)
 		set.tree.Ascend(func(entry *Entry) bool {
-			data = appendEntry(data, entry)
+			data = appendEntry(data[:0], entry)
 			switch {
 			case entry.Policy == nil:
 			case *entry.Policy == previous:
@@ -56,10 +59,10 @@ func (s *Snapshot) Encode() []byte {
 				previous = *entry.Policy
 				data = appendPolicy(append(data, 1), entry.Policy)
 			}
+			write(data)
 			return true
 		})
 	}
-	return data
 }
 
 func appendNumbers(data []byte, numbers ...int64) []byte {
@@ -120,7 +123,7 @@ func (s *sweep) appendEncoding(data []byte) []byte {
 	return appendPosition(data, s.cursor)
 }
 
-// Restore replaces the content of t by the result of Snapshot.Encode, or by nothing if data is empty.
+// Restore replaces the content of t by the output of Snapshot.Encode, or by nothing if data is empty.
 func (t *Table) Restore(data []byte) error {
 	t.clearState()
 	if len(data) == 0 {

@@ -41,7 +41,7 @@ func (t *Table) RecordLargeDelete(key, end []byte, maxNameBytes int) {
 	start := string(key)
 	var names []string
 	for length := 1; length < len(start) && length <= maxNameBytes; length++ {
-		if name := start[:length]; t.queues[name] != nil && start < name+"0" && isBelowEnd(name+"/") {
+		if name := start[:length]; t.queues.Get(name) != nil && start < name+"0" && isBelowEnd(name+"/") {
 			names = append(names, name)
 		}
 	}
@@ -59,7 +59,7 @@ func (t *Table) RecordLargeDelete(key, end []byte, maxNameBytes int) {
 	for _, name := range names {
 		t.sweep.next.addName(name)
 		if start <= name+itemsInfix && (kv.IsUnbounded(end) || name+"/items0" <= string(end)) {
-			owner := t.queues[name]
+			owner := t.queues.Get(name)
 			t.addTotals(owner, StateReady, owner.sets[StateReady].totals, -1)
 			owner.sets[StateReady] = entrySet{}
 			t.removeIfEmpty(owner)

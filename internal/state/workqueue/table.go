@@ -5,21 +5,23 @@ import (
 
 	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
+
+	"quorate/internal/state/shrinkmap"
 )
 
 const (
 	treeDegree = 16
-	// entryBytes is the memory of an entry besides its strings, and queueBytes that of a queue besides its entries.
-	entryBytes = 160
-	queueBytes = 1024
+	// entryBytes is the memory of an entry besides its strings, and itemSlotBytes that of its element in byItemKey.
+	entryBytes    = 136
+	itemSlotBytes = 48
+	// queueBytes is the memory of a queue besides its name and its entries.
+	queueBytes = 1536
 )
 
 // entrySet holds the entries of one State in one queue. The zero value is empty.
 type entrySet struct {
 	tree      *btree.BTreeG[*Entry]
-	byItemKey map[string]*Entry
-	// peakCount is about the capacity of byItemKey.
-	peakCount int64
+	byItemKey shrinkmap.Map[string, *Entry]
 	totals
 }
 
@@ -39,7 +41,7 @@ type queue struct {
 
 // Table holds all work queues.
 type Table struct {
-	queues map[string]*queue
+	queues shrinkmap.Map[string, *queue]
 	// lastQueue is nil, or the element of queues that was changed last. One command searches for it many times.
 	lastQueue *queue
 	// names holds the keys of queues, for ranges.
@@ -71,7 +73,7 @@ func NewTable() *Table {
 }
 
 func (t *Table) clearState() {
-	t.queues = map[string]*queue{}
+	t.queues = shrinkmap.Map[string, *queue]{}
 	t.lastQueue = nil
 	t.names = btree.NewOrderedG[string](treeDegree)
 	t.sweep = sweep{}
@@ -84,14 +86,14 @@ func (t *Table) clearState() {
 }
 
 // IsEmpty reports whether the table has no entry.
-func (t *Table) IsEmpty() bool { return len(t.queues) == 0 }
+func (t *Table) IsEmpty() bool { return t.queues.GetLength() == 0 }
 
 // findQueue returns the element of queues for name, or nil.
 func (t *Table) findQueue(name []byte) *queue {
 	if last := t.lastQueue; last != nil && last.name == string(name) {
 		return last
 	}
-	return t.queues[string(name)]
+	return t.queues.Get(getString(name))
 }
 
 // HasQueue reports whether name has an entry.
@@ -102,9 +104,9 @@ func (t *Table) Insert(name []byte, entry *Entry) {
 	owner := t.findQueue(name)
 	if owner == nil {
 		owner = &queue{name: string(name)}
-		t.queues[owner.name] = owner
+		t.queues.Set(owner.name, owner)
 		t.names.ReplaceOrInsert(owner.name)
-		t.byteCount.Add(queueBytes)
+		t.byteCount.Add(owner.getBytes())
 	}
 	t.insertEntry(owner, entry)
 }
@@ -132,13 +134,13 @@ func (t *Table) insertEntry(owner *queue, entry *Entry) {
 	t.buffer = appendPolicy(appendEntry(t.buffer[:0], entry), entry.Policy)
 	entry.hash = xxh3.Hash(t.buffer)
 	set.tree.ReplaceOrInsert(entry)
+	added := entry.getTotals()
 	if entry.ItemKey != "" {
-		if set.byItemKey == nil {
-			set.byItemKey = map[string]*Entry{}
-		}
-		set.byItemKey[entry.ItemKey] = entry
+		added.byteCount -= set.getMapBytes()
+		set.byItemKey.Set(entry.ItemKey, entry)
+		added.byteCount += set.getMapBytes()
 	}
-	t.addTotals(owner, entry.State, entry.getTotals(), 1)
+	t.addTotals(owner, entry.State, added, 1)
 }
 
 func (t *Table) removeEntry(owner *queue, entry *Entry) {
@@ -149,21 +151,28 @@ func (t *Table) removeEntry(owner *queue, entry *Entry) {
 	} else {
 		set.tree.Delete(entry)
 	}
+	removed := entry.getTotals()
 	if entry.ItemKey != "" {
-		delete(set.byItemKey, entry.ItemKey)
+		removed.byteCount += set.getMapBytes()
+		set.byItemKey.Delete(entry.ItemKey)
+		removed.byteCount -= set.getMapBytes()
 	}
-	t.addTotals(owner, entry.State, entry.getTotals(), -1)
-	const maxRetainedMapLength = 1024
-	set.peakCount = max(set.peakCount, set.count)
-	if set.count == 0 && set.peakCount > maxRetainedMapLength {
-		// A map never shrinks.
-		*set = entrySet{}
-	}
+	t.addTotals(owner, entry.State, removed, -1)
 }
 
-// getTotals follows the insertion of e.
+func (s *entrySet) getMapBytes() int64 { return itemSlotBytes * int64(s.byItemKey.GetCapacity()) }
+
+// getBytes counts the name twice, because an image has it too.
+func (q *queue) getBytes() int64 { return queueBytes + 2*int64(len(q.name)) }
+
+// getTotals follows the insertion of e. It counts each string twice, because an image has it too, and the Policy in
+// full, because any item may be the last one that has it.
 func (e *Entry) getTotals() totals {
-	byteCount := entryBytes + int64(len(e.ItemKey)+len(e.WorkerKey))
+	stringBytes := len(e.ItemKey) + len(e.WorkerKey)
+	if e.Policy != nil {
+		stringBytes += len(e.Policy.User) + len(e.Policy.DeadLetterPrefix)
+	}
+	byteCount := entryBytes + 2*int64(stringBytes)
 	return totals{count: 1, byteCount: byteCount, itemBytes: e.getItemBytes(), hash: e.hash}
 }
 
@@ -187,10 +196,15 @@ func (t *Table) removeIfEmpty(owner *queue) {
 			return
 		}
 	}
-	delete(t.queues, owner.name)
+	t.queues.Delete(owner.name)
 	t.lastQueue = nil
 	t.names.Delete(owner.name)
-	t.byteCount.Add(-queueBytes)
+	byteCount := owner.getBytes()
+	for state := range owner.sets {
+		// An empty set still counts the capacity of its map.
+		byteCount += owner.sets[state].byteCount
+	}
+	t.byteCount.Add(-byteCount)
 }
 
 // getSet returns nil if name has no entry with state.
@@ -247,7 +261,7 @@ func (t *Table) FindItem(key []byte) (name []byte, entry *Entry) {
 		return nil, nil
 	}
 	for _, state := range [...]State{StateClaimed, StateReady, StateExhausted} {
-		if entry := owner.sets[state].byItemKey[string(key)]; entry != nil {
+		if entry := owner.sets[state].byItemKey.Get(getString(key)); entry != nil {
 			return getBytes(owner.name), entry
 		}
 	}
@@ -257,7 +271,7 @@ func (t *Table) FindItem(key []byte) (name []byte, entry *Entry) {
 // VisitQueues calls visit for the names from start on, in ascending order, until it returns false.
 func (t *Table) VisitQueues(start string, visit func(name string, status Status) bool) {
 	t.names.AscendGreaterOrEqual(start, func(name string) bool {
-		sets := &t.queues[name].sets
+		sets := &t.queues.Get(name).sets
 		return visit(name, buildStatus(func(state State) int64 { return sets[state].count }))
 	})
 }

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/platform/progress"
 	"quorate/internal/storage/vfs"
 )
 
@@ -24,6 +27,9 @@ type Incoming struct {
 	writeError atomic.Pointer[error]
 }
 
+// maxBufferedBlobBytes exceeds a usual chunk. A longer blob of a snapshot that does not fit in memory is copied in parts.
+const maxBufferedBlobBytes = 4 << 20
+
 // receivedBlob is the task of a writer.
 type receivedBlob struct {
 	index   int
@@ -31,14 +37,15 @@ type receivedBlob struct {
 }
 
 // Receive is Read for a snapshot that may replace the saved one. It does not wait for a save, and leaves disk errors to
-// Commit. If fitsInMemory accepts the snapshot's size, it does not wait for the disk either.
+// Commit. If fitsInMemory accepts the snapshot's size, or its AccountedBytes if that is larger, it does not wait for the
+// disk either.
 func (s *Store) Receive(r io.Reader, fitsInMemory func(totalBytes int64) bool) (*Incoming, error) {
 	stream, err := openStream(r)
 	if err != nil {
 		return nil, err
 	}
 	totalBytes := int64(stream.countBlobBytes())
-	incoming := &Incoming{IsOnDiskOnly: !fitsInMemory(totalBytes), store: s}
+	incoming := &Incoming{IsOnDiskOnly: !fitsInMemory(max(totalBytes, stream.AccountedBytes)), store: s}
 	if s.observeLoad != nil && !incoming.IsOnDiskOnly {
 		s.observeLoad(totalBytes)
 	}
@@ -73,6 +80,12 @@ func (i *Incoming) receiveBlobs(stream *streamReader) ([][]byte, error) {
 		if blob.Length == 0 {
 			continue
 		}
+		if i.IsOnDiskOnly && blob.Length > maxBufferedBlobBytes {
+			if err := i.receiveLargeBlob(stream, index, task); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		content, err := readToLength(stream.content, nil, blob.Length)
 		if err != nil {
 			return nil, err
@@ -84,6 +97,45 @@ func (i *Incoming) receiveBlobs(stream *streamReader) ([][]byte, error) {
 		task.AddBytes(len(content))
 	}
 	return blobs, nil
+}
+
+// receiveLargeBlob copies a blob from stream to its file in parts. It returns only the errors of stream.
+func (i *Incoming) receiveLargeBlob(stream *streamReader, index int, task *progress.Task) error {
+	s := i.store
+	blob := &i.manifest.Blobs[index]
+	*blob = blobInfo{Length: stream.Blobs[index].Length, FileNumber: s.allocateFileNumber()}
+	s.staged.numbers.Store(blob.FileNumber, nil)
+	var writer *blobWriter
+	// Store.Close waits for a file operation, and must not wait for the stream.
+	runFileOperation := func(operation func() error) {
+		if i.writeError.Load() != nil {
+			return
+		}
+		if err := s.staged.runIfOpen(operation); err != nil {
+			i.writeError.CompareAndSwap(nil, &err)
+		}
+	}
+	runFileOperation(func() (err error) {
+		writer, err = s.createBlob(blob.FileNumber, vfs.AllocateBlocks(largeWriteBytes), s.newSchedule(0, nil))
+		return err
+	})
+	if writer != nil {
+		defer writer.file.Close()
+	}
+	digest := xxh3.New()
+	part := make([]byte, 0, largeWriteBytes)
+	for remainingBytes := blob.Length; remainingBytes > 0; remainingBytes -= len(part) {
+		var err error
+		if part, err = readToLength(stream.content, part[:0], min(remainingBytes, cap(part))); err != nil {
+			return err
+		}
+		_, _ = digest.Write(part)
+		runFileOperation(func() error { return writer.writePart(context.Background(), part) })
+		task.AddBytes(len(part))
+	}
+	blob.Checksum = digest.Sum64()
+	runFileOperation(func() error { return writer.syncFile(context.Background()) })
+	return nil
 }
 
 // startWriters returns the function that passes a blob to them. They end once queue is closed and empty.

@@ -41,6 +41,7 @@ type Outgoing struct {
 	blobs        [][]byte
 	spilledBlobs []blobInfo
 	spillError   error
+	tables       outgoingTables
 }
 
 // NewOutgoing returns a stream that refers to the chunks of s, but not to s itself.
@@ -48,7 +49,7 @@ func NewOutgoing(s *Snapshot) *Outgoing {
 	blobs := s.listBlobs()
 	return &Outgoing{
 		description: s.buildDescription(), redactChunk: s.Image.RedactChunk, isChunkReleased: s.Image.IsChunkReleased,
-		blobs: blobs, spilledBlobs: make([]blobInfo, len(blobs)),
+		blobs: blobs, spilledBlobs: make([]blobInfo, len(blobs)), tables: outgoingTables{Tables: s.Image.Tables},
 	}
 }
 
@@ -83,24 +84,35 @@ func (o *Outgoing) WriteStream(w io.Writer, format StreamFormat) error {
 	if err := writer.writePart(header); err != nil {
 		return err
 	}
+	writeContent := func(part []byte) error {
+		err := writer.writePart(part)
+		task.AddBytes(len(part))
+		return err
+	}
+	if err := o.writeTables(writeContent); err != nil {
+		return err
+	}
 	for index := range o.description.Blobs {
 		blob, err := o.takeBlob(index)
 		if err != nil {
-			return fmt.Errorf("keep the unsent part of a snapshot on disk: %w", err)
+			return newSpillError(err)
 		}
 		// The metadata precedes the chunks.
 		if index > 0 && o.redactChunk != nil {
 			blob = o.redactChunk(index-1, blob)
 		}
-		if err := writer.writePart(blob); err != nil {
+		if err := writeContent(blob); err != nil {
 			return err
 		}
-		task.AddBytes(len(blob))
 	}
 	if err := writer.writePart(make([]byte, getPaddingBytes(len(header), o.description))); err != nil {
 		return err
 	}
 	return writer.writePart(writer.digest.Sum(nil))
+}
+
+func newSpillError(err error) error {
+	return fmt.Errorf("keep the unsent part of a snapshot on disk: %w", err)
 }
 
 type streamWriter struct {
@@ -135,13 +147,8 @@ func (o *Outgoing) takeBlob(index int) (blob []byte, err error) {
 	if o.spillError != nil || spilled.FileNumber == 0 {
 		return blob, o.spillError
 	}
-	err = o.store.staged.runIfOpen(func() (err error) {
-		blob, err = o.store.readBlob(&spilled)
-		return err
-	})
-	o.store.removeStagedBlobs(spilled)
 	o.spilledBlobs[index] = blobInfo{}
-	return blob, err
+	return o.store.takeStagedBlob(spilled)
 }
 
 // startSpilling returns the function that ends it, and removes the remaining files.
@@ -151,7 +158,7 @@ func (o *Outgoing) startSpilling() (stop func()) {
 	if !o.store.fileSystem.IsSimulated() {
 		spiller.Go(func() {
 			for clock.SleepUnlessDone(ctx, spillInterval) {
-				for ctx.Err() == nil && o.spillChunks() {
+				for ctx.Err() == nil && (o.spillChunks() || o.spillTables()) {
 				}
 			}
 		})
@@ -202,6 +209,7 @@ func (o *Outgoing) spillChunks() (hasExcess bool) {
 // failStream releases the memory and the files of the unsent blobs. The caller holds o.mutex.
 func (o *Outgoing) failStream(err error) {
 	o.spillError = err
+	o.dropTables()
 	clear(o.blobs)
 	o.store.removeStagedBlobs(o.spilledBlobs...)
 	clear(o.spilledBlobs)

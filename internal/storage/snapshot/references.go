@@ -58,7 +58,7 @@ func getAddress(content []byte) int { return int(uintptr(unsafe.Pointer(unsafe.S
 func (d *PendingSave) AddReferences(values []DurableValue) {
 	var indexes []int
 	for index, blob := range d.blobs {
-		if len(blob) > 0 {
+		if index > 0 && len(blob) > 0 {
 			indexes = append(indexes, index)
 		}
 	}

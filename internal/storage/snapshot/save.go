@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/kv"
 	"quorate/internal/storage/vfs"
 )
 
@@ -22,12 +22,17 @@ type PendingSave struct {
 	// blobs and references have nil for the blobs that are saved.
 	blobs      [][]byte
 	references [][]reference
+	// tables precedes blobs[0], and is dropped with it.
+	tables kv.Tables
 }
 
 // NewPendingSave returns a pending save that refers to the chunks of snapshot, but not to snapshot itself.
 func NewPendingSave(snapshot *Snapshot) *PendingSave {
 	blobs := snapshot.listBlobs()
-	return &PendingSave{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs, references: make([][]reference, len(blobs))}
+	return &PendingSave{
+		manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs,
+		references: make([][]reference, len(blobs)), tables: snapshot.Image.Tables,
+	}
 }
 
 // GetIndex returns the log index of the snapshot.
@@ -55,7 +60,7 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		return err
 	}
 	isReferenced := listFileNumbers(slices.Values(manifest.Blobs))
-	totalBytes, maxWriteBytes := 0, 0
+	totalBytes, maxWriteBytes := pending.tables.Length, pending.tables.Length
 	for _, write := range writes {
 		totalBytes, maxWriteBytes = totalBytes+len(write.content), max(maxWriteBytes, len(write.content))
 	}
@@ -73,13 +78,9 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		if buffers[worker] == nil {
 			buffers[worker] = vfs.AllocateBlocks(min(largeWriteBytes, maxWriteBytes))
 		}
-		index, content := writes[task].blobIndex, writes[task].content
-		blob := &manifest.Blobs[index]
-		blob.Checksum = xxh3.Hash(pending.blobs[index])
-		if blob.InlineRecipe == nil {
-			if err := s.writeBlob(ctx, blob.FileNumber, content, buffers[worker], schedule); err != nil {
-				return err
-			}
+		index := writes[task].blobIndex
+		if err := s.saveBlob(ctx, pending, writes[task], buffers[worker], schedule); err != nil {
+			return err
 		}
 		pending.blobs[index], pending.references[index], writes[task].content = nil, nil, nil
 		return nil
@@ -99,6 +100,33 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		return err
 	}
 	return s.commitManifest(ctx, manifest, pending.keys, schedule)
+}
+
+// saveBlob performs write, and sets the checksum of its blob.
+func (s *Store) saveBlob(
+	ctx context.Context, pending *PendingSave, write blobWrite, buffer []byte, schedule *saveSchedule,
+) error {
+	blob := &pending.manifest.Blobs[write.blobIndex]
+	if write.blobIndex > 0 {
+		blob.Checksum = xxh3.Hash(pending.blobs[write.blobIndex])
+		if blob.InlineRecipe != nil {
+			return nil
+		}
+		return s.writeBlob(ctx, blob.FileNumber, slices.Values([][]byte{write.content}), buffer, schedule)
+	}
+	digest := xxh3.New()
+	visitHashedParts := func(visit func(part []byte) bool) {
+		kv.Image{Tables: pending.tables, Metadata: write.content}.VisitMetadata(func(part []byte) bool {
+			_, _ = digest.Write(part)
+			return visit(part)
+		})
+	}
+	if err := s.writeBlob(ctx, blob.FileNumber, visitHashedParts, buffer, schedule); err != nil {
+		return err
+	}
+	blob.Checksum = digest.Sum64()
+	pending.tables = kv.Tables{}
+	return nil
 }
 
 // commitManifest replaces the saved snapshot by one whose files are synced, and removes the obsolete files.
@@ -140,7 +168,7 @@ func (s *Store) planWrites(pending *PendingSave) (writes []blobWrite, _ error) {
 			return nil, fmt.Errorf("blob %d of the pending save at index %d is neither in memory nor on disk", index, pending.GetIndex())
 		default:
 			content, blobSources := sources.encodeRecipe(blob, pending.references[index])
-			if *info = (blobInfo{Length: len(blob), Sources: blobSources}); len(content) <= len(blob)/inlineRecipeDivisor {
+			if *info = (blobInfo{Length: info.Length, Sources: blobSources}); len(content) <= len(blob)/inlineRecipeDivisor {
 				info.InlineRecipe = content
 			} else {
 				info.FileNumber = s.allocateFileNumber()
@@ -161,28 +189,6 @@ func listFileNumbers(blobs iter.Seq[blobInfo]) map[uint64]bool {
 		}
 	}
 	return fileNumbers
-}
-
-// writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.
-func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffer []byte, schedule *saveSchedule) (err error) {
-	file, err := s.fileSystem.CreateFile(s.getBlobPath(fileNumber))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	var byteCount int
-	for offset := 0; offset < len(content); offset += byteCount {
-		byteCount = copy(buffer[:min(len(buffer), schedule.selectWriteBytes())], content[offset:])
-		blocks := buffer[:vfs.RoundUpToBlock(byteCount)]
-		clear(blocks[byteCount:])
-		if err := schedule.waitForBudget(ctx, len(blocks)); err != nil {
-			return err
-		}
-		if _, err := file.WriteAt(blocks, int64(offset)); err != nil {
-			return err
-		}
-	}
-	return file.Sync()
 }
 
 // removeBlobs stops at the first error, which costs only space: the next Save removes the remaining files.

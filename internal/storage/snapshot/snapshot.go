@@ -26,6 +26,9 @@ type Snapshot struct {
 	Position   raft.Position
 	Membership raft.Membership
 	Image      kv.Image
+	// AccountedBytes is 0, or tells the receiver of a stream the size of the loaded state, as the quota and the history
+	// size count it. That can be many times the size of the stream. Snapshots that were read lack it.
+	AccountedBytes int64
 }
 
 // The manifest file and the stream both start with a header. Integers are little-endian.
@@ -48,6 +51,8 @@ type description struct {
 	Blobs      []blobInfo      `json:"blobs"`
 	// ClusterID is only in a manifest. Releases up to 0.5 omit and ignore it.
 	ClusterID uint64 `json:"clusterID,omitempty"`
+	// AccountedBytes is that of Snapshot.
+	AccountedBytes int64 `json:"accountedBytes,omitempty"`
 }
 
 // blobInfo has more than a length only in a manifest, and only if the blob is not empty.
@@ -60,6 +65,7 @@ type blobInfo struct {
 	InlineRecipe []byte       `json:"inlineRecipe,omitempty"`
 }
 
+// listBlobs omits the tables, which start the first blob.
 func (s *Snapshot) listBlobs() [][]byte {
 	return append([][]byte{s.Image.Metadata}, s.Image.Chunks...)
 }
@@ -69,6 +75,8 @@ func (s *Snapshot) buildDescription() *description {
 	for _, blob := range s.listBlobs() {
 		d.Blobs = append(d.Blobs, blobInfo{Length: len(blob)})
 	}
+	d.Blobs[0].Length += s.Image.Tables.Length
+	d.AccountedBytes = s.AccountedBytes
 	return d
 }
 

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -47,8 +48,18 @@ func (s *Store) stageBlob(blob *blobInfo, content, buffer []byte) error {
 	*blob = blobInfo{Length: len(content), FileNumber: s.allocateFileNumber(), Checksum: xxh3.Hash(content)}
 	s.staged.numbers.Store(blob.FileNumber, nil)
 	return s.staged.runIfOpen(func() error {
-		return s.writeBlob(context.Background(), blob.FileNumber, content, buffer, s.newSchedule(0, nil))
+		return s.writeBlob(context.Background(), blob.FileNumber, slices.Values([][]byte{content}), buffer, s.newSchedule(0, nil))
 	})
+}
+
+// takeStagedBlob reads and removes the file of staged.
+func (s *Store) takeStagedBlob(staged blobInfo) (content []byte, err error) {
+	err = s.staged.runIfOpen(func() (err error) {
+		content, err = s.readBlob(&staged)
+		return err
+	})
+	s.removeStagedBlobs(staged)
+	return content, err
 }
 
 // unstageBlobs leaves the files of blobs to the saves, which remove those that their manifests do not list.
