@@ -140,7 +140,8 @@ func (l *Lock) createContender(ctx context.Context, request acquisition) error {
 func (l *Lock) recordEnrollmentLocked(response enrollment) {
 	l.id.token = response.contender.Token
 	l.grant = response.grant
-	l.recordStateLocked(response.contender.State, max(response.revision, response.contender.ModRevision))
+	l.groupRevision = max(response.revision, response.contender.ModRevision)
+	l.recordStateLocked(response.contender.State, response.contender.ModRevision, l.groupRevision)
 }
 
 func (l *Lock) scheduleWatchLocked() {
@@ -222,6 +223,8 @@ func (l *Lock) fetchGrant(ctx context.Context) error {
 }
 
 func (l *Lock) publishIdentity() {
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
 	l.Name = l.names[0]
 	l.Token = l.id.token
 	if holder := l.grant.holder; holder != nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
@@ -28,44 +30,98 @@ func (c *Client) Barrier(name string, participantCount int64) Barrier {
 
 // Wait records the arrival of participant, and returns once generation is open. Generations start at 0, open in order
 // and stay open, so a participant can repeat the call, also after a restart. An arrival outlasts ctx and the process.
+// If the barrier is reset before it opens, Wait arrives again, which fails in any generation but the first.
 func (b Barrier) Wait(ctx context.Context, participant string, generation uint64) error {
 	for {
 		isOpen, err := b.arriveAndWatch(b.client.BindToCluster(ctx), participant, generation)
 		if isOpen {
 			return nil
 		}
-		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) && !canFollowCluster(ctx, err) {
+		if err = convertFailure(err); err != nil && !errors.Is(err, rpctypes.ErrCompacted) && !canFollowCluster(ctx, err) {
 			return fmt.Errorf("wait at barrier %q: %w", b.name, err)
 		}
 	}
 }
 
-// arriveAndWatch returns neither isOpen nor an error if the arrival must be repeated.
+// arriveAndWatch returns neither isOpen nor an error if a new arrival is needed.
 func (b Barrier) arriveAndWatch(ctx context.Context, participant string, generation uint64) (isOpen bool, err error) {
 	c := b.client
-	request := &coordinationpb.ArriveRequest{
-		Name: []byte(b.name), Generation: generation, Participant: []byte(participant),
-		ParticipantCount: b.participantCount,
-	}
-	var response *coordinationpb.ArriveResponse
-	err = c.sendIdempotentCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
-		response, err = stub.Arrive(ctx, request)
-		return err
-	})
-	if err != nil || response.IsOpen {
-		return err == nil, convertFailure(err)
-	}
 	id := generationID{cluster: getBoundCluster(ctx), name: b.name, generation: generation}
-	arrivalRevision := response.Header.GetRevision()
+	_, sinceRevision, err := c.readGeneration(ctx, id, 0)
+	if err != nil {
+		return false, err
+	}
+	arrivalRevision, isOpen, err := c.sendArrival(ctx, id, &coordinationpb.ArriveRequest{
+		Name: []byte(b.name), Generation: generation, Participant: []byte(participant),
+		ParticipantCount: b.participantCount, SinceRevision: sinceRevision,
+	})
+	if arrivalRevision == 0 {
+		return isOpen, err
+	}
 	watch := c.joinGenerationWatch(id, arrivalRevision)
 	defer c.leaveGenerationWatch(id, watch)
 	select {
 	case <-watch.ended:
-		// An opening before the arrival has been reset since.
-		return watch.openingRevision > arrivalRevision, watch.err
+		// A generation that has ended before the arrival was reset since.
+		return watch.isOpen && watch.endRevision > arrivalRevision, watch.err
 	case <-ctx.Done():
 		return false, context.Cause(ctx)
 	}
+}
+
+// sendArrival returns a revision at which the arrival was counted in a generation that was not open, or else 0.
+func (c *Client) sendArrival(
+	ctx context.Context, id generationID, request *coordinationpb.ArriveRequest,
+) (arrivalRevision int64, isOpen bool, err error) {
+	for isRepeated := false; ; isRepeated = true {
+		var response *coordinationpb.ArriveResponse
+		err := c.sendCall(ctx, false, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+			response, err = stub.Arrive(ctx, request)
+			return err
+		})
+		if response.GetIsOpen() {
+			return 0, true, nil
+		}
+		isUnanswered := errors.Is(err, ErrOutcomeUnknown) && isTransient(err)
+		isChanged := hasReason(err, coordinationpb.Failure_REASON_BARRIER_CHANGED)
+		// An attempt can have opened the generation, and a reset can have followed.
+		if isRepeated || isUnanswered || isChanged {
+			if hasOpened, err := c.findOpening(ctx, id, request.SinceRevision); hasOpened || err != nil {
+				return 0, hasOpened, err
+			}
+		}
+		switch {
+		case isChanged:
+			return 0, false, nil
+		case !isUnanswered:
+			return response.GetHeader().GetRevision(), false, err
+		case isRepeated:
+			sleepUnlessDone(ctx, repeatDelay)
+		}
+	}
+}
+
+// readGeneration reports whether the generation is open at revision. For 0, that is the current one, which it returns.
+func (c *Client) readGeneration(
+	ctx context.Context, id generationID, revision int64,
+) (isOpen bool, currentRevision int64, err error) {
+	response, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: id.formatOpenKey(), Revision: revision})
+	return slices.ContainsFunc(response.GetKvs(), id.isOpenIn), response.GetHeader().GetRevision(), err
+}
+
+// findOpening reports whether the generation has been open at any time between sinceRevision and this call.
+func (c *Client) findOpening(ctx context.Context, id generationID, sinceRevision int64) (hasOpened bool, err error) {
+	hasOpened, currentRevision, err := c.readGeneration(ctx, id, 0)
+	if hasOpened || err != nil || currentRevision == sinceRevision {
+		return hasOpened, err
+	}
+	w := &watcher{key: id.formatOpenKey(), revision: sinceRevision}
+	w.handleEvents = func(events []*mvccpb.Event) (isDone bool) {
+		hasOpened = slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return id.isOpenIn(event.Kv) })
+		return hasOpened || w.revision >= currentRevision
+	}
+	err = c.connection.runWatcher(ctx, w)
+	return hasOpened, err
 }
 
 type generationID struct {
@@ -74,15 +130,26 @@ type generationID struct {
 	generation uint64
 }
 
+func (id generationID) formatOpenKey() []byte { return []byte(id.name + "/open") }
+
+// isOpenIn takes the key NAME/open, which has no value after its deletion.
+func (id generationID) isOpenIn(stored *mvccpb.KeyValue) bool {
+	openCount, err := strconv.ParseUint(string(stored.Value), 10, 64)
+	return err == nil && openCount > id.generation
+}
+
 // generationWatch serves all participants of one client that wait for one generation.
 type generationWatch struct {
 	// The client's mutex guards waiterCount.
 	waiterCount int
 	cancel      context.CancelFunc
-	// ended is closed after the remaining fields are set. openingRevision is 0 after an error or a reset.
-	ended           chan struct{}
-	openingRevision int64
-	err             error
+	// The watch reports the first opening or reset after startRevision.
+	startRevision int64
+	// ended is closed after the remaining fields are set. endRevision is that of the opening or reset.
+	ended       chan struct{}
+	endRevision int64
+	isOpen      bool
+	err         error
 }
 
 // joinGenerationWatch takes a revision at which the generation was not open.
@@ -90,13 +157,12 @@ func (c *Client) joinGenerationWatch(id generationID, revision int64) *generatio
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	watch := c.generationWatches[id]
-	if watch == nil {
-		watch = &generationWatch{ended: make(chan struct{})}
+	if watch == nil || watch.startRevision > revision {
+		watch = &generationWatch{startRevision: revision, ended: make(chan struct{})}
 		var ctx context.Context
 		ctx, watch.cancel = context.WithCancel(id.cluster.ctx)
 		c.generationWatches[id] = watch
-		go c.runGenerationWatch(metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true"), id, watch,
-			revision)
+		go c.runGenerationWatch(metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true"), id, watch)
 	}
 	watch.waiterCount++
 	return watch
@@ -118,23 +184,23 @@ func (c *Client) endGenerationWatchLocked(id generationID, watch *generationWatc
 	}
 }
 
-func (c *Client) runGenerationWatch(ctx context.Context, id generationID, watch *generationWatch, revision int64) {
-	w := &watcher{key: []byte(id.name + "/open"), revision: revision}
-	w.handleEvents = func(events []*mvccpb.Event) (isDone bool) {
-		for _, event := range events {
-			// A deletion has no value.
-			openCount, err := strconv.ParseUint(string(event.Kv.Value), 10, 64)
-			if err != nil {
-				return true
-			}
-			if openCount > id.generation {
-				watch.openingRevision = event.Kv.ModRevision
-				return true
-			}
-		}
-		return false
+// runGenerationWatch waits for the deletion of the generation's count of arrivals. Unlike NAME/open, that key exists
+// in the first generation too, and both an opening and a reset delete it.
+func (c *Client) runGenerationWatch(ctx context.Context, id generationID, watch *generationWatch) {
+	w := &watcher{
+		key: fmt.Appendf(nil, "%s/arrived/%d/", id.name, id.generation), revision: watch.startRevision,
+		filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT},
 	}
-	watch.err = rpctypes.Error(c.connection.runWatcher(ctx, w))
+	w.handleEvents = func(deletions []*mvccpb.Event) (isDone bool) {
+		if len(deletions) > 0 {
+			watch.endRevision = deletions[0].Kv.ModRevision
+		}
+		return len(deletions) > 0
+	}
+	watch.err = c.connection.runWatcher(ctx, w)
+	if watch.err == nil {
+		watch.isOpen, _, watch.err = c.readGeneration(ctx, id, watch.endRevision)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.endGenerationWatchLocked(id, watch)

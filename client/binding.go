@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -30,9 +31,9 @@ func (s *Session) BindToProcesses(ctx context.Context, processIDs ...int) error 
 
 // BindToProcesses is Session.BindToProcesses for the lease of GetLease.
 func (l *Lock) BindToProcesses(ctx context.Context, processIDs ...int) error {
-	own := l.takeOwnLease()
+	own, err := l.tryTakeOwnLease()
 	if own == nil {
-		return context.Cause(l.ctx)
+		return cmp.Or(context.Cause(l.ctx), err)
 	}
 	return own.BindToProcesses(ctx, processIDs...)
 }

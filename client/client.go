@@ -94,6 +94,8 @@ type Client struct {
 	deadlineChecks sync.Once
 	// waiterProbes limits the probes of the main connection to those that one lease causes.
 	waiterProbes rate.Sometimes
+	// proclaimSlots has a unit for each Proclaim in progress. A call that Proclaim keeps delaying takes all of them.
+	proclaimSlots *semaphore.Weighted
 
 	// mutex also guards the mutable state of all sessions and locks, so renewals and deadlines wait for it. It is never
 	// held during a request, or during a method of a caller's context or error: those can call the client.
@@ -132,6 +134,7 @@ func New(config Config) (*Client, error) {
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.releasesAtExit = config.ReleasesAtExit
+	c.proclaimSlots = semaphore.NewWeighted(maxProclaimCount)
 	c.watcher = contenderWatcher{
 		client: c, watches: map[int64]*contenderWatch{}, idleWatchIDs: map[watchedKey]int64{},
 		requestSignal: make(chan struct{}, 1),

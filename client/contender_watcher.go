@@ -314,7 +314,6 @@ func (w *contenderWatch) handleEventLocked(keyValue *mvccpb.KeyValue) {
 }
 
 func (l *Lock) handleEventLocked(keyValue *mvccpb.KeyValue) {
-	hasLease := keyValue.Lease == l.sharedSession.leaseID || l.ownSession != nil && keyValue.Lease == l.ownSession.leaseID
 	switch {
 	case keyValue.ModRevision <= l.verifiedRevision:
 		// A watch that the lock has taken over also reports its predecessor.
@@ -322,14 +321,14 @@ func (l *Lock) handleEventLocked(keyValue *mvccpb.KeyValue) {
 		l.deferredEvent = keyValue
 	case keyValue.CreateRevision != l.id.token:
 		_ = l.recordDeletionLocked()
-	case !hasLease:
+	case !l.isOwnLeaseLocked(keyValue.Lease):
 		_ = l.recordLossLocked(errKeyMoved)
 	default:
 		state := wire.FindEventState(keyValue.ProtoReflect().GetUnknown())
 		if l.state == lockWaiting && state == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
 			l.grant = l.decodeGrant(keyValue)
 		}
-		l.recordStateLocked(state, keyValue.ModRevision)
+		l.recordStateLocked(state, keyValue.ModRevision, keyValue.ModRevision)
 	}
 }
 

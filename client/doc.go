@@ -11,7 +11,7 @@
 //   - Context(): Run the protected work under it. The context that is passed to Lock limits only the wait.
 //   - `Commit(ctx, operations...)`: A transaction that applies only while the lock is held, or ErrLockLost. Without
 //     operations, it confirms that the lock has been held since its grant.
-//   - Token: The fencing token, for other systems.
+//   - Tenure: The fencing token, for other systems. Token identifies the lock's keys, and outlasts a transfer.
 //   - Unlock(): Call it when the work has stopped: it releases the lock at once. After an error, the lock is released
 //     when its lease expires.
 //   - `Transfer(ctx, lease)`: Unlock that passes the lock, with its token, to a successor. That creates a session,
@@ -40,7 +40,7 @@
 //
 //   - `lock --break`. Cause of the context's end: ErrLockLost. The next holder starts: At Unlock, or at 100%. Until
 //     then, Commit can save a checkpoint.
-//   - A put of the lock's key with another lease or none. Use Proclaim instead. Cause of the context's end:
+//   - A put of a key of the lock with another lease or none. Use Proclaim instead. Cause of the context's end:
 //     ErrLockLost. The next holder starts: At Unlock or at 100%, or when that other lease ends.
 //   - A deletion of the key, or a revocation of its lease. Cause of the context's end: ErrLockLost or ErrLeaseEnded.
 //     The next holder starts: At once.

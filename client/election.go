@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -23,13 +24,11 @@ func (c *Client) Campaign(ctx context.Context, name, value string) (*Lock, error
 // Proclaim replaces the leader's value. It returns ErrLockLost if the lock is broken, and otherwise Commit's errors.
 func (l *Lock) Proclaim(ctx context.Context, value string) error {
 	for {
+		if l.isTransferred.Load() {
+			return fmt.Errorf("%q: %w", l.Key, errTransferred)
+		}
 		s := l.session.Load()
-		err := s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
-			_, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
-				Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
-			})
-			return err
-		})
+		err := l.sendProclamation(ctx, s, value)
 		if !isContenderLost(err) || errors.Is(err, ErrOutcomeUnknown) {
 			return rpctypes.Error(err)
 		}
@@ -37,6 +36,22 @@ func (l *Lock) Proclaim(ctx context.Context, value string) error {
 			return err
 		}
 	}
+}
+
+func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) error {
+	if l.client.proclaimSlots.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer l.client.proclaimSlots.Release(1)
+	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+		response, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
+			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
+		})
+		if err == nil {
+			l.fenceRevision.Store(response.Header.GetRevision())
+		}
+		return err
+	})
 }
 
 // recordRejection follows a command that did not find the lock on the lease of s. It returns nil if GetLease moved it.

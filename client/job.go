@@ -79,14 +79,8 @@ func (j *Job) Complete(ctx context.Context, operations ...clientv3.Op) error {
 func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...clientv3.Op) error {
 	j.isCompletionRequested.Store(true)
 	j.rejection.Store(nil)
-	request := &coordinationpb.CompleteRequest{
-		Key: []byte(j.id.key), Token: j.id.token, ItemRevision: j.grant.job.GetItemRevision(),
-	}
-	var err error
-	if request.Fences, err = buildFences(locks, j.sharedSession.cluster); err != nil {
-		return err
-	}
-	if request.Operations, err = convertOperations(operations); err != nil {
+	converted, err := convertOperations(operations)
+	if err != nil {
 		return err
 	}
 	if j.workerCtx != nil {
@@ -94,7 +88,14 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 		ctx, cancel = delayCancellation(ctx, shutdownTimeout, j.isShutdown)
 		defer cancel()
 	}
-	if err := j.runCompletion(ctx, request); err != nil {
+	ctx = j.sharedSession.cluster.bindContext(ctx)
+	err = j.client.sendFencedCall(ctx, locks, nil, func(fences []*coordinationpb.Fence) error {
+		return j.runCompletion(ctx, &coordinationpb.CompleteRequest{
+			Key: []byte(j.id.key), Token: j.id.token, ItemRevision: j.grant.job.GetItemRevision(),
+			Operations: converted, Fences: fences,
+		})
+	})
+	if err != nil {
 		if IsWorkerRejection(err) {
 			j.rejection.Store(&err)
 		}
@@ -103,19 +104,6 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 	// This only frees the client's state, and a lease of the job's own, which otherwise expires.
 	_ = j.Unlock()
 	return nil
-}
-
-// buildFences fails for a lock of another cluster than target, whose token means nothing there.
-func buildFences(locks []*Lock, target *cluster) (fences []*coordinationpb.Fence, err error) {
-	for _, lock := range locks {
-		if lock.sharedSession.cluster.id.Load() != target.id.Load() {
-			return nil, fmt.Errorf("%w: %q belongs to another cluster", ErrFenceFailed, lock.Name)
-		}
-		for _, key := range lock.Keys {
-			fences = append(fences, &coordinationpb.Fence{Key: []byte(key), Token: lock.Token})
-		}
-	}
-	return fences, nil
 }
 
 // runCompletion excludes the client's own Release and Transfer, which resolveCompletion could not tell from a
@@ -133,7 +121,7 @@ func (j *Job) runCompletion(ctx context.Context, request *coordinationpb.Complet
 	s := j.session.Load()
 	// The new contender's state is known at a time after this renewal.
 	renewalSendTime := s.renewalSendTime.Load()
-	response, err := j.sendCompletion(s.cluster.bindContext(ctx), s, request)
+	response, err := j.sendCompletion(ctx, s, request)
 	if err != nil {
 		return j.recordCompletionError(err)
 	}
@@ -148,10 +136,11 @@ func (j *Job) runCompletion(ctx context.Context, request *coordinationpb.Complet
 func (j *Job) startCompletion(request *coordinationpb.CompleteRequest) error {
 	j.client.mutex.Lock()
 	defer j.client.mutex.Unlock()
-	if j.state != lockHeld && j.unansweredErr != nil {
+	isHeld := j.state == lockHeld && !j.isTransferred.Load()
+	if !isHeld && j.unansweredErr != nil {
 		return j.unansweredErr
 	}
-	if j.state != lockHeld {
+	if !isHeld {
 		return context.Cause(j.ctx)
 	}
 	j.isCompleting = true
@@ -234,12 +223,11 @@ func (j *Job) resolveCompletion(ctx context.Context, s *Session) (isCompleted bo
 		return false, err
 	}
 	// Another process can have released or transferred the claim in the name of its lease, which is no loss.
-	read := &etcdserverpb.RangeRequest{Key: []byte(j.Name + "/items/" + j.ID), KeysOnly: true}
-	item, err := j.client.rawKV.Range(ctx, read)
+	item, err := j.client.readKey(ctx, j.Name+"/items/"+j.ID)
 	if err != nil {
 		return false, err
 	}
-	return len(item.Kvs) == 0 || item.Kvs[0].CreateRevision > j.lastRequest.ItemRevision, nil
+	return item == nil || item.CreateRevision > j.lastRequest.ItemRevision, nil
 }
 
 // checkLossRevision returns nil if the lease of s has lost no contender since the claim was last seen intact.
@@ -262,15 +250,8 @@ func (j *Job) checkLossRevision(ctx context.Context, s *Session) error {
 
 // recordCompletionError returns err as callers match it.
 func (j *Job) recordCompletionError(err error) error {
-	isLost := false
-	switch {
-	case errors.Is(err, ErrOutcomeUnknown):
-	case hasReason(err, coordinationpb.Failure_REASON_FENCE_FAILED):
-		err = fmt.Errorf("%w: %w", ErrFenceFailed, err)
-	default:
-		isLost = isContenderLost(err)
-		err = convertFailure(err)
-	}
+	isLost := !errors.Is(err, ErrOutcomeUnknown) && isContenderLost(err)
+	err = convertFailure(err)
 	j.client.mutex.Lock()
 	defer j.client.mutex.Unlock()
 	j.isCompleting = false

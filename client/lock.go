@@ -34,8 +34,11 @@ type Lock struct {
 	Name, Key string
 	// Keys has the holder's key for each resource.
 	Keys []string
-	// Token is the fencing token: the create revision of Key. It grows from each holder to the next.
+	// Token is the create revision of Key. It grows from each grant to the next, and a Transfer keeps it.
 	Token int64
+	// Tenure is the revision at which this holder got the lock. It grows from each holder to the next, also across a
+	// Transfer, so send it to other systems as the fencing token.
+	Tenure int64
 
 	client *Client
 	// ctx ends when the lock is lost or released. period is nil until the lock is held, and its context is a child of
@@ -57,6 +60,10 @@ type Lock struct {
 	// confirmedTime is the readClock send time of the last renewal at which the lock was intact and unmarked.
 	// Neither an expiry nor a mark releases the lock within a TTL of it.
 	confirmedTime atomic.Int64
+	// fenceRevision is the last known mod revision of Key within this tenure. isTransferred is set before Transfer sends
+	// its request.
+	fenceRevision atomic.Int64
+	isTransferred atomic.Bool
 	// granted is closed at lockGranted. released is closed after releaseErr is set.
 	granted, released chan struct{}
 	releaseErr        error
@@ -81,6 +88,8 @@ type Lock struct {
 	deferredEvent *mvccpb.KeyValue
 	// verifiedRevision is a revision at which the lock was intact and unmarked. state reflects all changes up to it.
 	verifiedRevision int64
+	// groupRevision is a revision at which all keys of a group or of LockAny had the lease. Events show only one key.
+	groupRevision int64
 	// watchID is 0 without a watch. watchTimer starts the first one if it is not nil.
 	watchID    int64
 	watchTimer *time.Timer
@@ -108,27 +117,6 @@ func (l *Lock) GetTTL() time.Duration { return l.session.Load().GetTTL() }
 
 // GetRemainingTTL returns the time until the lock can expire. It does not rise after the lock is broken.
 func (l *Lock) GetRemainingTTL() time.Duration { return l.getTimeUntil(1) }
-
-// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or
-// ErrClusterChanged. After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
-// Without operations, it is a linearizable read that proves that the lock has been held since its grant.
-func (l *Lock) Commit(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	ctx = l.sharedSession.cluster.bindContext(ctx)
-	fences := make([]clientv3.Cmp, len(l.Keys))
-	for index, key := range l.Keys {
-		fences[index] = contenderID{key: key, token: l.Token}.compareToken()
-	}
-	response, err := l.client.Txn(ctx).If(fences...).Then(operations...).Commit()
-	if err != nil || response.Succeeded {
-		return response, err
-	}
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	if l.isCompleting {
-		return nil, ErrLockLost
-	}
-	return nil, l.recordDeletionLocked()
-}
 
 func (id contenderID) compareToken() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(id.key), "=", id.token)

@@ -30,12 +30,6 @@ type Queue struct {
 	name   string
 }
 
-// Fence is the Key and the Token of a Lock.
-type Fence struct {
-	Key   string
-	Token int64
-}
-
 // Queue makes no request.
 func (c *Client) Queue(name string) *Queue { return &Queue{client: c, name: name} }
 
@@ -87,9 +81,6 @@ func (q *Queue) SubmitFenced(ctx context.Context, locks []*Lock, items ...Item) 
 			}
 			return submissions, nil
 		}
-		if hasReason(err, coordinationpb.Failure_REASON_FENCE_FAILED) && !errors.Is(err, ErrOutcomeUnknown) {
-			return nil, fmt.Errorf("submit to queue %q: %w", q.name, ErrFenceFailed)
-		}
 		isRevisionInvalid := hasStatus(err, rpctypes.ErrGRPCCompacted) || canFollowCluster(ctx, err)
 		if !isRevisionInvalid || errors.Is(err, ErrOutcomeUnknown) {
 			return nil, fmt.Errorf("submit to queue %q: %w", q.name, convertFailure(err))
@@ -112,15 +103,12 @@ func (q *Queue) sendSubmission(
 		revision = read.Header.Revision
 	}
 	request.SinceRevision = revision
-	if request.Fences, err = buildFences(locks, getBoundCluster(ctx)); err != nil {
-		return nil, err
-	}
-	for _, fence := range q.Fences {
-		request.Fences = append(request.Fences, &coordinationpb.Fence{Key: []byte(fence.Key), Token: fence.Token})
-	}
-	err = c.sendIdempotentCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
-		response, err = stub.Submit(ctx, request)
-		return err
+	err = c.sendFencedCall(ctx, locks, q.Fences, func(fences []*coordinationpb.Fence) error {
+		request.Fences = fences
+		return c.sendIdempotentCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient) (err error) {
+			response, err = stub.Submit(ctx, request)
+			return err
+		})
 	})
 	return response, err
 }

@@ -13,8 +13,14 @@ import (
 // Transfer passes the lock, with its token and ahead of all waiters, to the session that has the lease successor.
 // That session's owner calls AdoptLock or AdoptJob. Like Unlock, Transfer ends the context, so call it only when the
 // work has stopped. If it fails, the lock is released. After ErrOutcomeUnknown, the successor may have it instead.
+// No write that this Lock fences is applied after the transfer, and the successor has a higher Tenure.
 func (l *Lock) Transfer(ctx context.Context, successor clientv3.LeaseID) error {
+	// ctx can be the lock's own context, or a child of it.
+	isClosed := func(cause error) bool { return errors.Is(cause, ErrClosed) }
+	ctx, cancel := delayCancellation(ctx, l.session.Load().getReleaseTimeout(), isClosed)
+	defer cancel()
 	l.cancel(ErrClosed)
+	l.isTransferred.Store(true)
 	// The release does not affect a key that has moved.
 	defer l.Unlock()
 	l.transferMutex.Lock()

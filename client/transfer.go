@@ -11,7 +11,8 @@ import (
 )
 
 // GetLease returns a lease for keys that must end with the lock. After Unlock, that lease does not exist.
-// If the lock shares its lease, the first call moves it to a new one, and waits for that until the lock ends.
+// If the lock shares its lease, the first call moves it to a new one, and waits for that until the lock ends,
+// also while the cluster refuses new leases.
 func (l *Lock) GetLease() clientv3.LeaseID {
 	if own := l.takeOwnLease(); own != nil {
 		return own.GetLease()
@@ -33,6 +34,16 @@ func (l *Lock) DeferRevocation() {
 
 // takeOwnLease returns a session that no other lock uses, or nil if the lock has ended without one.
 func (l *Lock) takeOwnLease() *Session {
+	for {
+		own, err := l.tryTakeOwnLease()
+		if err == nil || !sleepUnlessDone(l.ctx, min(maxRetryDelay, l.sharedSession.scaleTTL(retryFraction))) {
+			return own
+		}
+	}
+}
+
+// tryTakeOwnLease is takeOwnLease that fails if the cluster refuses a new lease. The lock is then still held.
+func (l *Lock) tryTakeOwnLease() (*Session, error) {
 	l.transferMutex.Lock()
 	defer l.transferMutex.Unlock()
 	c := l.client
@@ -43,22 +54,22 @@ func (l *Lock) takeOwnLease() *Session {
 	}
 	c.mutex.Unlock()
 	if l.ownSession != nil || l.ctx.Err() != nil {
-		return l.ownSession
+		return l.ownSession, nil
 	}
-	if err := l.moveToNewLease(); err != nil {
+	own, err := c.NewSession(l.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.moveToLease(own); err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		_ = l.recordLossLocked(lossError(fmt.Sprint("the lock key cannot move to a lease of its own: ", err)))
 	}
-	return l.ownSession
+	return own, nil
 }
 
-func (l *Lock) moveToNewLease() error {
+func (l *Lock) moveToLease(own *Session) error {
 	c := l.client
-	own, err := c.NewSession(l.ctx)
-	if err != nil {
-		return err
-	}
 	c.mutex.Lock()
 	l.ownSession = own
 	own.locks[l] = struct{}{}

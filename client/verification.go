@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -48,7 +50,7 @@ func (s *Session) extendLocksLocked(sendTime time.Duration, lossRevision int64) 
 			continue
 		}
 		hasWaiter = hasWaiter || l.state == lockWaiting
-		if lossRevision > 0 && lossRevision <= l.verifiedRevision {
+		if lossRevision > 0 && lossRevision <= l.verifiedRevision && (l.countKeys() == 1 || lossRevision <= l.groupRevision) {
 			l.recordConfirmationLocked(int64(sendTime))
 		} else {
 			s.requestVerificationLocked()
@@ -60,8 +62,8 @@ func (s *Session) extendLocksLocked(sendTime time.Duration, lossRevision int64) 
 	}
 }
 
-// recordStateLocked takes the state that the lock's key had, with its lease, at revision.
-func (l *Lock) recordStateLocked(state coordinationpb.ContenderState, revision int64) {
+// recordStateLocked takes the state and the modRevision that the lock's key had, with its lease, at revision.
+func (l *Lock) recordStateLocked(state coordinationpb.ContenderState, modRevision, revision int64) {
 	switch state {
 	case coordinationpb.ContenderState_CONTENDER_STATE_BROKEN:
 		_ = l.recordLossLocked(errLockBroken)
@@ -69,6 +71,8 @@ func (l *Lock) recordStateLocked(state coordinationpb.ContenderState, revision i
 	case coordinationpb.ContenderState_CONTENDER_STATE_GRANTED:
 		if l.state == lockWaiting {
 			l.state = lockGranted
+			l.Tenure = modRevision
+			l.fenceRevision.Store(modRevision)
 			close(l.granted)
 		}
 	case coordinationpb.ContenderState_CONTENDER_STATE_WAITING:
@@ -146,8 +150,8 @@ func (s *Session) runVerifications() {
 
 // listedContender has the state of a contender at revision.
 type listedContender struct {
-	state    coordinationpb.ContenderState
-	revision int64
+	state                 coordinationpb.ContenderState
+	modRevision, revision int64
 }
 
 // contenderID identifies a contender. A transaction can create several keys with one token.
@@ -166,7 +170,9 @@ func (s *Session) listContenders() (map[contenderID]listedContender, error) {
 		}
 		for _, contender := range response.Contenders {
 			id := contenderID{key: string(contender.Key), token: contender.Token}
-			listed[id] = listedContender{state: contender.State, revision: response.Header.GetRevision()}
+			listed[id] = listedContender{
+				state: contender.State, modRevision: contender.ModRevision, revision: response.Header.GetRevision(),
+			}
 		}
 		if len(response.NextPageToken) == 0 {
 			return listed, nil
@@ -191,12 +197,25 @@ func (l *Lock) applyListingLocked(
 		if (l.state != lockHeld || l.period.Load().ctx.Err() != nil) && isDefinite(err) {
 			l.cancel(rpctypes.Error(err))
 		}
-	case !isListed:
+	case !isListed || !l.hasListedKeysLocked(listed, contender):
 		_ = l.recordLossLocked(errKeyMissing)
 	default:
-		l.recordStateLocked(contender.state, contender.revision)
-		if l.ctx.Err() == nil && l.verifiedRevision >= contender.revision {
+		l.recordStateLocked(contender.state, contender.modRevision, contender.revision)
+		// The key that LockAny was granted is known only once the call has published it.
+		isGroupKnown := l.form != formAnyWaiter || l.Token != 0 || l.state == lockWaiting
+		if l.ctx.Err() == nil && l.verifiedRevision >= contender.revision && isGroupKnown {
+			l.groupRevision = max(l.groupRevision, contender.revision)
 			l.recordConfirmationLocked(renewalSendTime)
 		}
 	}
+}
+
+// hasListedKeysLocked reports whether listed has all of Keys. followed is its entry for the lock's id.
+func (l *Lock) hasListedKeysLocked(listed map[contenderID]listedContender, followed listedContender) bool {
+	// A listing can precede the grant that has created the key of LockAny.
+	token := cmp.Or(l.Token, l.id.token)
+	return followed.revision < token || !slices.ContainsFunc(l.Keys, func(key string) bool {
+		_, isListed := listed[contenderID{key: key, token: token}]
+		return !isListed
+	})
 }

@@ -39,6 +39,8 @@ type watcher struct {
 	observedRevision int64
 	// waitsAtWatchLimit is for a cache, whose status shows that it is not current.
 	waitsAtWatchLimit bool
+	// filters are the kinds of event that the server omits.
+	filters []etcdserverpb.WatchCreateRequest_FilterType
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
 }
@@ -114,6 +116,7 @@ func (w *watcher) openStream(
 	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{
 			Key: w.key, RangeEnd: w.rangeEnd, StartRevision: max(w.revision+1, 0), ProgressNotify: true,
+			Filters: w.filters,
 		},
 	}})
 	go requestProgress(ctx, stream, responseSignal, links)
