@@ -174,10 +174,13 @@
 // them with the worker's token, which grows with each claim of an item.
 //
 //   - The worker's lease ends, its key is deleted, or a backup is restored: The item is returned, and the claim counts
-//     as an attempt, even if the worker had died before it.
-//   - An item is returned after max_attempts claims (10): It moves to dead_letter_prefix + ID, and replaces an earlier
-//     key there. The prefix is NAME/dead/ by default, after a put of the item, and if the submitter has lost its
-//     permission.
+//     as an attempt, because the worker may have started it.
+//   - An item is free, and under 30% of the TTL of the first waiting worker's lease remain: That worker has stopped
+//     renewing, so it is deleted and gets no job. A live one must call Claim again.
+//   - An item is returned after max_attempts claims (10): It moves to dead_letter_prefix + ID. If that key exists, a dot
+//     and a number are appended. The prefix is NAME/dead/ by default, after a put of the item, if the submitter has lost
+//     its permission, and if its own prefix has reached a quota. Submit fails while NAME/dead/ has reached one.
+//   - Transfer moves a worker to a lease: Claim returns it for that lease, which can get no second one.
 //   - Break names the worker's token: The worker gets notice, and can no longer complete. The item is returned when the
 //     worker ends.
 //   - A put or delete changes a claimed item: Complete fails, and a worker with checks_loss_revision is marked as
@@ -185,8 +188,8 @@
 //   - A delete removes an item that waits: The item is canceled. Delete the prefix NAME/items/ to empty the queue.
 //   - A put, `quorate undo` or an import from etcd creates a key under NAME/items/: That is data, not an item. Submit
 //     of its ID fails with REASON_KEY_EXISTS: delete the key and submit its value.
-//   - The database or a prefix has reached its quota: Submit fails, and so does a Complete with a put that does not
-//     fit. Workers can still empty the queue.
+//   - The database or a prefix has reached its quota: Submit fails, and so does a Complete whose puts add more than
+//     it deletes, with the item and the worker. Workers can still start and empty the queue.
 //
 // After a delete of more than 1,024 keys, the cluster checks the affected queues at 500,000 items and workers a second.
 // Until then ListQueues may count deleted ones, claims that lost only their worker stay, and a Claim may wait although

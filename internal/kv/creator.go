@@ -28,6 +28,7 @@ const RewrittenCreatorID CreatorID = 2
 const ClientCreatorID CreatorID = 3
 
 // RecordedCreatorID marks a version that a call has written from cluster version 5, where apply records the calls of each key.
+// From version 6 it also marks the key of a work queue's item.
 const RecordedCreatorID CreatorID = 4
 
 const callNumberBits = 32

@@ -206,12 +206,7 @@ func (r *replay) checkSubmission(call *Call, request *pb.SubmitRequest, maxRevis
 func (r *replay) checkCompletion(call *Call, request *pb.CompleteRequest, maxRevision int64) {
 	revision := r.completionRevisions[request.Token]
 	response, _ := call.Response.(*pb.CompleteResponse)
-	lastRevision := revision
-	if response.GetContender() != nil {
-		// The header has the revision of the next worker.
-		lastRevision++
-	}
-	if !call.isEffectValid(lastRevision, maxRevision) {
+	if !call.isEffectValid(revision, maxRevision) {
 		r.report(checkerJobs, "the claim of %v was completed at revision %d (0 is never)", call, revision)
 	}
 	if response == nil && revision != 0 {

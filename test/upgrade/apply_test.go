@@ -29,6 +29,7 @@ const releasedVersion = fsm.VersionCoordination
 var version6Scenarios = []applyScenario{
 	{"tenures", (*logRecorder).applyTenureScenario},
 	{"copies", (*logRecorder).applyCopyScenario},
+	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

@@ -83,6 +83,7 @@ type Capture struct {
 
 	tokenExtensions, sessionRuns, quotas []byte
 	version4Revision                     int64
+	version6Revision                     int64
 }
 
 // Capture records the current content. It copies no lease and no key.
@@ -94,8 +95,9 @@ func (m *Machine) Capture() *Capture {
 		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
-		queues:    m.queues.TakeSnapshot(),
-		lockCalls: m.lockCalls.TakeSnapshot().Encode,
+		version6Revision: m.version6Revision,
+		queues:           m.queues.TakeSnapshot(),
+		lockCalls:        m.lockCalls.TakeSnapshot().Encode,
 	}
 }
 
@@ -105,6 +107,7 @@ func (c *Capture) BuildImage() kv.Image { return c.extendImage(c.store.BuildImag
 // extendImage adds the header and the sections to the store's image. The result does not refer to c, which keeps all
 // chunks in memory.
 func (c *Capture) extendImage(image kv.Image) kv.Image {
+	versionRevisions := wire.AppendInt(wire.AppendInt(nil, 1, c.version4Revision), 2, c.version6Revision)
 	sections := [sectionCount]sectionEncoder{
 		leaseSection:            c.leases.Encode,
 		authSection:             newBytesEncoder(c.authState.Encode()),
@@ -113,7 +116,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 		costBucketSection:       newBytesEncoder(c.costBuckets.encodeLevels()),
 		sessionRunSection:       newBytesEncoder(c.sessionRuns),
 		quotaSection:            newBytesEncoder(c.quotas),
-		version4RevisionSection: newBytesEncoder(wire.AppendInt(nil, 1, c.version4Revision)),
+		version4RevisionSection: newBytesEncoder(versionRevisions),
 		changeHashSection:       newBytesEncoder(wire.AppendInt(nil, 1, int64(c.changeHash))),
 		largeLeaseSection:       newBytesEncoder(lease.EncodeLargeIDs(c.largeLeaseIDs)),
 		restoreSection:          newBytesEncoder(encodeRestoreState(c.maxHolderTTLSeconds, c.origin)),
@@ -177,6 +180,8 @@ func (m *Machine) Restore(image kv.Image) error {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
+	// The section has been decoded once.
+	m.version6Revision, _ = wire.DecodeInt(sections[version4RevisionSection], 2)
 	m.version.Store(uint32(version))
 	m.peakKeyCount = 0
 	m.publishTableBytes()

@@ -417,6 +417,9 @@ func (m *Machine) applyTransfer(request *coordinationpb.TransferRequest) (proto.
 	if !isRenewable(destination) {
 		return nil, errLeaseEnded
 	}
+	if err := m.checkWorkerTransfer(contender, request.NewLease); err != nil {
+		return nil, err
+	}
 	previousRevision := m.store.GetRevision()
 	members, isComplete := m.listMembers(contender)
 	puts := make([]wire.PutRequest, len(members))

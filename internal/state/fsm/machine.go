@@ -96,6 +96,8 @@ type Machine struct {
 	tokenExtensions auth.Extensions
 	// version4Revision is the revision at which the cluster version became VersionContenders.
 	version4Revision int64
+	// version6Revision is that at which it became VersionTenures.
+	version6Revision int64
 	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes
 	// since VersionContenders.
 	changeHash uint64
@@ -285,6 +287,10 @@ func (m *Machine) applyCommand(c *command.Decoded, result *Result) {
 	m.executor.operationCount, m.executor.deletions.KeyCount = 0, 0
 	err := m.executeCommand(c)
 	revision := m.store.GetRevision()
+	if c.Kind == command.KindComplete && err == nil {
+		// The next claim has a revision of its own.
+		revision = m.executor.revision
+	}
 	m.finishCommandCopies(c)
 	if len(m.touchedNames) > 0 {
 		m.grantTouchedNames()

@@ -47,7 +47,9 @@ func (m *Machine) preparePrimitive(kind command.Kind, message []byte) (write Wri
 	switch kind { //nolint:exhaustive // The caller has checked isPrimitiveKind.
 	case command.KindSubmit:
 		var request wire.SubmitRequest
-		err = decodeSubmit(&request, message)
+		if err = decodeSubmit(&request, message); err == nil {
+			err = checkNotItemPrefix(request.DeadLetterPrefix)
+		}
 		write.Cost = getSubmitCost(&request, len(message))
 	case command.KindClaim:
 		write.Cost = coordinationCost

@@ -20,9 +20,14 @@ import (
 // maxOwnerBytes limits the value of a Claim, which each of its jobs repeats.
 const maxOwnerBytes = 16 << 10
 
+// reservedWorkerCount bounds the waiting workers of hasWorkerReserve. It determines how entries apply.
+const reservedWorkerCount = 1024
+
 var (
 	errWorkerKeyExists = newFailure(coordinationpb.Failure_REASON_KEY_EXISTS,
 		"the key NAME/<lease ID> exists, but is not this lease's worker from Claim")
+	errSecondWorker = newFailure(coordinationpb.Failure_REASON_KEY_EXISTS,
+		"new_lease already has a worker in this queue; transfer the job to another lease")
 	errItemChanged = newFailure(coordinationpb.Failure_REASON_CONTENDER_LOST,
 		"the claimed item was deleted, or does not have item_revision; release the claim")
 	errFenceFailed = newFailure(coordinationpb.Failure_REASON_FENCE_FAILED,
@@ -103,9 +108,9 @@ func (m *Machine) applyClaim(c *command.Decoded) error {
 		return err
 	}
 	put := m.buildWorkerPut(&request)
-	switch existing, record := m.findContender(put.Key); {
-	case existing != nil && existing.Form == coord.FormWorker && existing.Lease == request.Lease:
-		m.appendWorker(put.Key)
+	switch existing, record := m.findLeaseWorker(put.Key, request.Lease); {
+	case existing != nil:
+		m.appendWorker(existing.Key)
 	case record.Version != 0:
 		return cmp.Or(m.checkQueueDefinition(request.Name), errWorkerKeyExists)
 	default:
@@ -115,6 +120,34 @@ func (m *Machine) applyClaim(c *command.Decoded) error {
 	}
 	m.raiseEpoch(target, request.Epoch)
 	m.executor.appendHeader(m.store.GetRevision())
+	return nil
+}
+
+// findLeaseWorker returns the worker of leaseID in a queue, or nil, and the current version of key, which is that of
+// coord.FormatKey for both. A worker that has moved to the lease has another key.
+func (m *Machine) findLeaseWorker(key []byte, leaseID int64) (*coord.Contender, kv.KeyValue) {
+	existing, record := m.findContender(key)
+	if existing != nil && existing.Form == coord.FormWorker && existing.Lease == leaseID {
+		return existing, record
+	}
+	if m.locks.HasMoved() && m.GetVersion() >= VersionTenures {
+		for moved := range m.skipDeleted(m.locks.ScanMoved(coord.ParseName(key), leaseID, coord.Position{})) {
+			if moved.Form == coord.FormWorker {
+				return moved, record
+			}
+		}
+	}
+	return nil, record
+}
+
+// checkWorkerTransfer refuses to give leaseID a second worker in the queue of contender, which may be of any form.
+func (m *Machine) checkWorkerTransfer(contender *coord.Contender, leaseID int64) error {
+	if contender.Form != coord.FormWorker || contender.Lease == leaseID || m.GetVersion() < VersionTenures {
+		return nil
+	}
+	if existing, _ := m.findLeaseWorker(coord.FormatKey(contender.GetName(), leaseID), leaseID); existing != nil {
+		return errSecondWorker
+	}
 	return nil
 }
 
@@ -143,13 +176,25 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 			return nil
 		}
 		// Only a worker that waits is subject to quotas, so that workers can empty a queue that has filled one.
-		if _, err := m.beginCheckedPut(put); err != nil {
-			return err
+		if !m.hasWorkerReserve(request.Name) {
+			if _, err := m.beginCheckedPut(put); err != nil {
+				return err
+			}
 		}
 	}
 	m.beginLossRevision(target, m.store.GetRevision())
 	m.createWorker(put, newWorkerOrigin(c, request.ChecksLossRevision), item, &record)
 	return nil
+}
+
+// hasWorkerReserve reports whether a waiting worker of name may exceed the quotas of prefixes. Those count the copies
+// of the claimed items, which may yet return to the queue.
+func (m *Machine) hasWorkerReserve(name []byte) bool {
+	if m.quotas.IsEmpty() || m.GetVersion() < VersionTenures {
+		return false
+	}
+	status := m.queues.GetStatus(name)
+	return status.ClaimedItemCount > 0 && status.WaitingWorkerCount < reservedWorkerCount
 }
 
 // mustDelayGrant reports whether a new worker waits for a later entry to copy item.
@@ -231,15 +276,19 @@ func (m *Machine) applyComplete(c *command.Decoded) error {
 		return err
 	}
 	m.executor.transaction = m.store.Begin()
-	if err := m.runCompletionTxn(&request.Txn); err != nil {
+	if err := m.runCompletionTxn(&request.Txn, worker.Key, item.Key); err != nil {
 		return err
 	}
 	m.commitCompletion(worker, claim, &item, len(request.Txn.Success) > 0)
 	m.raiseEpoch(target, request.Epoch)
+	revision := m.store.GetRevision()
 	if request.ClaimsNext {
 		m.claimNext(c, worker, target, job.Owner)
 	}
-	m.executor.appendHeader(m.store.GetRevision())
+	if m.GetVersion() < VersionTenures {
+		revision = m.store.GetRevision()
+	}
+	m.executor.appendHeader(revision)
 	return nil
 }
 
@@ -274,12 +323,16 @@ func (m *Machine) findIntactClaim(
 }
 
 // runCompletionTxn checks the fences and executes the operations in the executor's transaction, which stays open.
-func (m *Machine) runCompletionTxn(request *wire.TxnRequest) (err error) {
+// The deletion of workerKey and itemKey, which follows, makes room for its puts.
+func (m *Machine) runCompletionTxn(request *wire.TxnRequest, workerKey, itemKey []byte) (err error) {
 	e := &m.executor
 	if len(request.Compares)+len(request.Success) == 0 {
 		return nil
 	}
+	e.planDeletion(workerKey, nil)
+	e.planDeletion(itemKey, nil)
 	e.executeSilently(func() { err = e.runTxn(e.transaction, request) })
+	e.clearPlan()
 	if err == nil && !e.outcomes[0] {
 		return errFenceFailed
 	}
@@ -317,8 +370,8 @@ func (m *Machine) commitCompletion(
 func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target *lease.Lease, owner []byte) {
 	options := wire.AcquireOptions{Lease: target.ID, Value: owner}
 	put := m.buildWorkerPut(&wire.AcquireRequest{AcquireOptions: options, Name: worker.GetName()})
-	if m.store.GetUncommitted(put.Key).Version != 0 || len(owner) > maxOwnerBytes ||
-		m.checkWorkerPut(put, target) != nil {
+	moved, existing := m.findLeaseWorker(put.Key, target.ID)
+	if moved != nil || existing.Version != 0 || len(owner) > maxOwnerBytes || m.checkWorkerPut(put, target) != nil {
 		return
 	}
 	item, record := m.findClaimableItem(worker.GetName())

@@ -1,11 +1,9 @@
 package fsm
 
 import (
-	"slices"
 	"time"
 
 	"quorate/internal/kv"
-	"quorate/internal/state/auth"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
@@ -18,6 +16,9 @@ const (
 	queueEntryCost Cost = 4
 	// sweptEntriesPerStep is the part of a sweep per grantStepInterval, which takes about a quarter of the apply loop.
 	sweptEntriesPerStep = 512
+	// minWorkerTTLPercent of its lease's TTL must remain for a waiting worker to get a job. With less, a worker has
+	// stopped by the schedule of docs/leases.md, or has died.
+	minWorkerTTLPercent = 30
 	// maxRetainedJobBytes limits the buffer that is kept for the next job.
 	maxRetainedJobBytes = 64 << 10
 )
@@ -140,10 +141,18 @@ func (m *Machine) grantSubmittedItem(name []byte) Cost {
 	return queueEntryCost + m.putJob(worker, job)
 }
 
+// isEligibleWorker reports whether worker could run a job. A grant to any other would use up an attempt.
 func (m *Machine) isEligibleWorker(worker *coord.Contender) bool {
-	// Without a lease, nothing would return the item. Among leases that expire together, it would use up its attempts.
+	// Without a lease, nothing would return the item.
 	target := m.leases.Find(worker.Lease)
-	return isRenewable(target) && target.Deadline > m.GetLogTime() && m.isStillPermitted(worker)
+	if !isRenewable(target) {
+		return false
+	}
+	var minRemainingTime time.Duration
+	if m.GetVersion() >= VersionTenures {
+		minRemainingTime = time.Duration(target.TTLSeconds) * (time.Second / 100 * minWorkerTTLPercent)
+	}
+	return target.Deadline-m.GetLogTime() > minRemainingTime && m.isStillPermitted(worker)
 }
 
 // putJob commits the grant of worker with job as its value, and returns the cost.
@@ -154,36 +163,6 @@ func (m *Machine) putJob(worker *coord.Contender, job []byte) Cost {
 	m.locks.SetState(worker, kv.ContenderGranted)
 	transaction.Commit()
 	return contenderCost + getPutCost(&put)
-}
-
-// moveToDeadLetter replaces the item of entry by its dead letter in one revision. It ignores quotas.
-func (m *Machine) moveToDeadLetter(name []byte, entry *workqueue.Entry) Cost {
-	m.queues.Remove(name, entry)
-	record, isPresent := m.readItem(entry)
-	if !isPresent {
-		return 0
-	}
-	put := wire.PutRequest{Key: m.formatDeadLetterKey(entry), Value: record.Value}
-	e := &m.executor
-	e.transaction = m.store.Begin()
-	e.executePut(&put)
-	m.deleteKey(e.transaction, entry.GetItemKey())
-	m.commitWrite(e.transaction)
-	m.countQueueEvent(&m.queueCounters.deadLetterCount)
-	return operationCost + getPutCost(&put)
-}
-
-// formatDeadLetterKey uses the default prefix if the submitter has lost the permission for its own, so no item is lost.
-func (m *Machine) formatDeadLetterKey(entry *workqueue.Entry) []byte {
-	name, id := workqueue.ParseItemKey(entry.GetItemKey())
-	if prefix := entry.Policy.DeadLetterPrefix; prefix != "" {
-		key := append([]byte(prefix), id...)
-		user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: entry.Policy.User})
-		if err == nil && user.CanWrite(key, nil) {
-			return key
-		}
-	}
-	return slices.Concat(name, []byte("/dead/"), id)
 }
 
 // markPreempted gives notice to the worker of entry, as Break does. One that sees no mark learns from its Complete.

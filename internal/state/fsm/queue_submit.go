@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
 	"quorate/internal/state/command"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/workqueue"
@@ -53,20 +53,6 @@ func decodeSubmit(request *wire.SubmitRequest, message []byte) error {
 		err = cmp.Or(checkIdentifier("item ID", item.ID), checkFieldLength("item value", item.Value, maxItemValueBytes))
 	}
 	return err
-}
-
-// checkDeadLetterPrefix keeps a dead letter from replacing an item of its own queue.
-func checkDeadLetterPrefix(request *wire.SubmitRequest) error {
-	prefix := request.DeadLetterPrefix
-	if len(prefix) == 0 {
-		return nil
-	}
-	itemPrefix := workqueue.AppendItemKey(nil, request.Name, nil)
-	if bytes.HasPrefix(prefix, itemPrefix) || bytes.HasPrefix(itemPrefix, prefix) {
-		return status.Errorf(codes.InvalidArgument, "quorate: dead_letter_prefix %.256q overlaps the items in %.256q",
-			prefix, itemPrefix)
-	}
-	return checkFieldLength("dead_letter_prefix", prefix, maxIdentifierBytes)
 }
 
 // getSubmitCost includes a grant of each item.
@@ -144,6 +130,10 @@ func (m *Machine) applySubmit(c *command.Decoded) error {
 	e.plan.isOpen = true
 	err := e.closePlan(m.planSubmission(request))
 	e.endPlanning()
+	isNewItem := func(put wire.PutRequest) bool { return put.Key != nil }
+	if err == nil && slices.ContainsFunc(m.primitives.itemPuts, isNewItem) {
+		err = m.checkDeadLetterQuota(request.Name)
+	}
 	if err != nil {
 		return err
 	}
@@ -169,7 +159,7 @@ func (m *Machine) planSubmission(request *wire.SubmitRequest) error {
 		key := buffers.itemKeys[offset:]
 		isDuplicate, err := m.isDuplicateItem(key, request.SinceRevision)
 		if err == nil && !isDuplicate {
-			buffers.itemPuts[index] = wire.PutRequest{Key: key, Value: item.Value}
+			buffers.itemPuts[index] = wire.PutRequest{Key: key, Value: item.Value, CreatorID: m.getItemCreatorID()}
 			err = m.executor.preparePut(&buffers.itemPuts[index])
 		}
 		if err != nil {
@@ -193,8 +183,21 @@ func (m *Machine) isDuplicateItem(key []byte, sinceRevision int64) (bool, error)
 	if sinceRevision == 0 {
 		return false, nil
 	}
-	isUnchanged, err := transaction.IsUnchangedSince(key, sinceRevision)
-	return !isUnchanged, convertStoreError(err)
+	isDuplicate, err := transaction.HasDeletedVersion(key, sinceRevision, m.mayHaveBeenItem)
+	return isDuplicate, convertStoreError(err)
+}
+
+// getItemCreatorID returns the mark of an item's key, which later puts of that key keep above 0.
+func (m *Machine) getItemCreatorID() kv.CreatorID {
+	if m.GetVersion() < VersionTenures {
+		return 0
+	}
+	return kv.RecordedCreatorID
+}
+
+// mayHaveBeenItem tells a deleted item from deleted data, unless its key is older than the marks of getItemCreatorID.
+func (m *Machine) mayHaveBeenItem(deleted *kv.KeyValue) bool {
+	return deleted.CreatorID != 0 || m.GetVersion() < VersionTenures || deleted.CreateRevision <= m.version6Revision
 }
 
 // internPolicy returns the policy of request, and shares its memory with the previous submission if it can.

@@ -95,6 +95,7 @@ func (e *executor) planTxn(source keySource, request *wire.TxnRequest) error {
 		case wire.OperationDelete:
 			e.chargeCost(e.getDeleteCost(&operation.Delete))
 			err = e.machine.checkSplitQueues(&operation.Delete)
+			e.planDeletion(operation.Delete.Key, operation.Delete.End)
 		case wire.OperationTxn:
 			e.chargeCost(1)
 			err = e.planTxn(source, operation.Txn)

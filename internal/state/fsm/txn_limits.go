@@ -1,12 +1,31 @@
 package fsm
 
-import "quorate/internal/wire"
+import (
+	"quorate/internal/kv"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/wire"
+)
 
 // writePlan holds the puts of a transaction. From cluster version 4 the limits of leases and prefixes apply to their sum, whatever their order.
 type writePlan struct {
 	// isOpen is true while such a transaction is planned.
 	isOpen bool
 	puts   []*wire.PutRequest
+	// deletions make room for the puts in the quotas of prefixes, from VersionTenures.
+	deletions []wire.DeleteRequest
+}
+
+// planDeletion adds a range that the write will delete.
+func (e *executor) planDeletion(key, end []byte) {
+	if e.transaction != nil && !e.machine.quotas.IsEmpty() && e.machine.GetVersion() >= VersionTenures {
+		e.plan.deletions = append(e.plan.deletions, wire.DeleteRequest{Key: key, End: end})
+	}
+}
+
+func (e *executor) clearPlan() {
+	clear(e.plan.puts)
+	clear(e.plan.deletions)
+	e.plan = writePlan{puts: e.plan.puts[:0], deletions: e.plan.deletions[:0]}
 }
 
 // closePlan returns planErr, or else the limit that the planned puts exceed.
@@ -17,8 +36,7 @@ func (e *executor) closePlan(planErr error) (err error) {
 	if err == nil && !e.machine.quotas.IsEmpty() {
 		err = e.checkPlannedGrowth()
 	}
-	clear(e.plan.puts)
-	e.plan = writePlan{puts: e.plan.puts[:0]}
+	e.clearPlan()
 	return err
 }
 
@@ -53,12 +71,35 @@ func (e *executor) checkPlannedGrowth() error {
 	for _, put := range e.plan.puts {
 		mayExceed = e.reserveQuota(put) || mayExceed
 	}
+	if mayExceed && len(e.plan.deletions) > 0 {
+		e.reserveDeletions()
+	}
 	for index := 0; mayExceed && index < len(e.plan.puts); index++ {
 		if err := e.checkQuotas(e.plan.puts[index].Key); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// reserveDeletions deducts the keys of the planned deletions, as far as their cost has been charged.
+func (e *executor) reserveDeletions() {
+	// Deletions may overlap, and the growth of a put excludes its previous value already.
+	isDeducted := map[string]bool{}
+	for _, put := range e.plan.puts {
+		isDeducted[string(put.Key)] = true
+	}
+	for _, deletion := range e.plan.deletions {
+		remainingCount := maxChargedDeleteCount
+		e.transaction.Scan(deletion.Key, deletion.End, func(deleted kv.KeyValue) bool {
+			if !isDeducted[string(deleted.Key)] {
+				isDeducted[string(deleted.Key)] = true
+				e.machine.quotas.ReserveGrowth(deleted.Key, -mvcc.GetLiveBytes(&deleted))
+			}
+			remainingCount--
+			return remainingCount > 0
+		})
+	}
 }
 
 // checkQuotas may continue a count. That leaves enough of the budget for overruns to let any other write reach MaxWriteCost.

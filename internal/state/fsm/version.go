@@ -45,6 +45,9 @@ func (m *Machine) RaiseVersion(version Version) {
 	if m.GetVersion() < VersionContenders && version >= VersionContenders {
 		m.version4Revision = m.store.GetRevision()
 	}
+	if m.GetVersion() < VersionTenures && version >= VersionTenures {
+		m.version6Revision = m.store.GetRevision()
+	}
 	m.version.Store(uint32(max(version, m.GetVersion())))
 }
 

@@ -166,6 +166,17 @@ func (t *Table) CheckReservations(key []byte) (err error) {
 	return err
 }
 
+// CheckRoom returns an error like that of CheckReservations if a quota of key is full.
+func (t *Table) CheckRoom(key []byte) (err error) {
+	t.visitCovering(key, func(q *Quota) {
+		if err == nil && q.UsedBytes >= q.LimitBytes {
+			err = status.Errorf(codes.FailedPrecondition, exceededText+" %q is exceeded: %d of %d bytes are used, "+
+				"and the request needs room in %.256q", q.Prefix, q.UsedBytes, q.LimitBytes, key)
+		}
+	})
+	return err
+}
+
 // RecordGrowth accounts for a write of key. growthBytes may be negative.
 func (t *Table) RecordGrowth(key []byte, growthBytes int64) {
 	t.visitCovering(key, func(q *Quota) {

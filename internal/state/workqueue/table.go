@@ -276,6 +276,15 @@ func (t *Table) VisitQueues(start string, visit func(name string, status Status)
 	})
 }
 
+// GetStatus describes the queue name, which need not have an entry.
+func (t *Table) GetStatus(name []byte) Status {
+	owner := t.findQueue(name)
+	if owner == nil {
+		return Status{}
+	}
+	return buildStatus(func(state State) int64 { return owner.sets[state].count })
+}
+
 // GetTotalStatus may be called on any goroutine.
 func (t *Table) GetTotalStatus() Status {
 	return buildStatus(func(state State) int64 { return t.entryCounts[state].Load() })

@@ -1,0 +1,20 @@
+# A full quota kept workers from emptying a queue
+
+**Found by** testers (models) that wrote none of the code, in release 0.5.
+
+**How it showed.** At a full `--quota`, `queue work` exited with `database space exceeded`. Under a prefix's quota, an item of 60% of it became a dead letter, because its result of 3 bytes did not fit. Dead letters filled another prefix to ten times its quota.
+
+**Cause.** `Claim` was exempt from `--quota`, but not the lease that it needs. Both kinds of quota checked a write's puts without its deletes, and a prefix counts the claim's copy. Dead letters ignored quotas, and nothing slowed their source.
+
+## Fix
+
+- Leases and workers may exceed `--quota` by a reserve: a sixteenth of it, between 64 KiB and 32 MiB. If other data has taken that too, only the leases or the claims themselves count against the reserve. This is decided before the proposal, at every cluster version.
+- A put, transaction or completion that frees more than it adds passes `--quota`. Only keys that the caller may write count as freed, because the refusal would otherwise reveal their sizes. So the check now follows the caller's identification.
+- From version 6, the deletes of a write make room under a prefix's quota, and so do the item and the worker of a completion. Up to 1,024 workers may wait in a queue that has claims.
+- From version 6, a dead letter that does not fit its prefix moves to `NAME/dead/`. That takes it in any case, and `Submit` fails while it is full.
+
+**Rejected.** Keeping an exhausted item in its queue until its dead letter fits would need a new state, and a way to notice room.
+
+**Cost.** The data can exceed `--quota` by the reserve, and by one more each for leases and claims. At a full quota, a write is decoded twice and reads up to 1,024 keys of its deletes.
+
+**Tests.** `TestNewWorkersEmptyAQueueThatHasFilledTheDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullPrefix` and `TestDeadLettersStayWithinTheQuotasOfTheirPrefixes`.
