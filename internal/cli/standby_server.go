@@ -113,7 +113,8 @@ func serveUntilPromoted(
 }
 
 // listenInEmptyDirectory locks the data directory until releaseDirectory, which also empties it again.
-// The listener is nil if the directory is not empty.
+// The listener is nil if the directory has the identity of a cluster's member. Any other content is an error,
+// because a replica would ignore it and form an empty cluster.
 func listenInEmptyDirectory(path string) (_ net.Listener, releaseDirectory func(), _ error) {
 	lock, err := datadir.Create(path)
 	if err != nil {
@@ -123,8 +124,12 @@ func listenInEmptyDirectory(path string) (_ net.Listener, releaseDirectory func(
 	if err := os.Remove(filepath.Join(path, standbySocketName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
-	if datadir.CheckEmpty(path) != nil {
+	if identity, err := lock.LoadIdentity(); err == nil && identity.ClusterID != 0 {
 		return nil, nil, lock.Close()
+	}
+	if err := checkStandbyDirectory(path); err != nil {
+		return nil, nil, errors.Join(
+			fmt.Errorf("--standby-of: %w; if this replica is already a member of a cluster, omit that flag", err), lock.Close())
 	}
 	directory, err := os.Open(path)
 	if err != nil {
@@ -142,6 +147,17 @@ func listenInEmptyDirectory(path string) (_ net.Listener, releaseDirectory func(
 		directory.Close()
 		lock.Close()
 	}), nil
+}
+
+// checkStandbyDirectory names a file that would keep a promotion from writing to the directory at path.
+func checkStandbyDirectory(path string) error {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if name := entry.Name(); name != standbySocketName && name != "lost+found" {
+			return fmt.Errorf("data directory %s holds %q, but a standby needs an empty one: remove that, or use a subdirectory", path, name)
+		}
+	}
+	return err
 }
 
 func (s *standbyServer) acceptRequests(ctx context.Context, requestListener net.Listener) {
@@ -208,6 +224,9 @@ func (s *standbyServer) preparePromotion(
 	}
 	machine, err := s.standby.PreparePromotion(ctx, *promotion.Promotion, s.target.Seeds)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkStandbyDirectory(s.target.DataDirectory); err != nil {
 		return nil, err
 	}
 	revision, err := backup.ResolveRevision(machine.GetStore().GetRevision(), options.revision, time.Now())

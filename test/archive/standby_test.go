@@ -252,3 +252,23 @@ func TestStandbyChecksItsFlagsAtStart(t *testing.T) {
 	_, err = cluster.RunQuorate("serve", "--standby-of", t.TempDir(), "--data-dir", t.TempDir(), "--standby-member", "misspelled")
 	requireErrorText(t, err, "no entry for --standby-member")
 }
+
+func TestStandbyRefusesDirectoryWithOtherFile(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := t.TempDir()
+	startArchiver(t, c, location)
+	site := startStandby(t, location, 1)
+	standby := site.Replicas[0]
+	waitForStandby(t, standby, putAndArchive(t, c, location, "key"))
+	otherPath := filepath.Join(standby.DataDirectory, ".keep")
+	testutil.RequireNoError(t, os.WriteFile(otherPath, nil, 0o600))
+	_, err := runStandbyCommand(standby, "promote", "--force")
+	requireErrorText(t, err, `holds ".keep"`)
+	waitForStandby(t, standby, 1)
+	standby.Kill()
+	standby.Start()
+	if exitCode := standby.WaitForExit(); exitCode != 1 || !strings.Contains(standby.ReadLog(), `--standby-of: data directory`) {
+		t.Fatalf("exit code is %d, expected a refusal of the data directory", exitCode)
+	}
+}
