@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"net/url"
 	"os"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,6 +27,7 @@ const (
 )
 
 // bucketStore needs a service that supports `If-None-Match: *` in PutObject.
+// Each upload has a checksum, without which a bucket with Object Lock refuses it.
 type bucketStore struct {
 	client *minio.Client
 	bucket string
@@ -55,6 +58,12 @@ func openBucket(location string) (Store, error) {
 	if options.Creds, err = selectCredentials(parameters.Get("credentials")); err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0
+	options.Transport = &progressTransport{next: transport, timeouts: map[requestKind]time.Duration{}}
 	client, err := minio.New(endpoint.Host, options)
 	if err != nil {
 		return nil, fmt.Errorf("endpoint: %w", err)
@@ -92,14 +101,14 @@ func (b *bucketStore) convertError(name string, err error) error {
 }
 
 func (b *bucketStore) CreateObject(ctx context.Context, name string, content []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
 	_, err := b.client.PutObject(ctx, b.bucket, b.getKey(name), bytes.NewReader(content), int64(len(content)), options)
 	return b.convertError(name, err)
 }
 
 func (b *bucketStore) WriteObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.PutObject(ctx, b.bucket, b.getKey(name), content, size, minio.PutObjectOptions{})
+	_, err := b.client.PutObject(ctx, b.bucket, b.getKey(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
 	return b.convertError(name, err)
 }
 
@@ -127,18 +136,42 @@ func (r responseBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *bucketStore) ListObjects(ctx context.Context, directory, afterName string) (names []string, _ error) {
+	for name, err := range b.VisitObjects(ctx, directory, afterName) {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+var errUnorderedListing = errors.New("the service does not list the objects in ascending order from start-after, which an archive needs")
+
+func (b *bucketStore) VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error] {
 	options := minio.ListObjectsOptions{Prefix: b.getKey(directory) + "/", Recursive: true}
 	if afterName != "" {
 		options.StartAfter = options.Prefix + afterName
 	}
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if object.Err != nil {
-			return nil, b.convertError(directory, object.Err)
+	return func(yield func(string, error) bool) {
+		previousKey := options.StartAfter
+		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+			if object.Err == nil && object.Key < previousKey {
+				object.Err = errUnorderedListing
+			}
+			if object.Err != nil {
+				yield("", b.convertError(directory, object.Err))
+				return
+			}
+			if object.Key != previousKey && !yield(object.Key[len(options.Prefix):], nil) {
+				return
+			}
+			previousKey = object.Key
 		}
-		names = append(names, object.Key[len(options.Prefix):])
+		// The iterator ends silently with ctx.
+		if err := ctx.Err(); err != nil {
+			yield("", err)
+		}
 	}
-	// The iterator ends silently with ctx.
-	return names, ctx.Err()
 }
 
 func (b *bucketStore) RemoveObjects(ctx context.Context, names []string) error {

@@ -3,9 +3,12 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,28 +23,51 @@ const (
 	partDirectoryName = ".quorate-incomplete"
 	// maxPartIdleTime tells the file of a dead writer from that of a concurrent one.
 	maxPartIdleTime = time.Hour
+	// namesPerRead keeps a long listing from exceeding fileTimeout.
+	namesPerRead = 4096
 )
 
 // directoryStore has a file per object. Its file system must support hard links.
+// The group of root gets the permissions for every object that it has for root, so that several users can share a store.
 type directoryStore struct {
 	root string
 }
 
-func (d directoryStore) CreateObject(_ context.Context, name string, content []byte) error {
-	return d.writeFile(name, bytes.NewReader(content), os.Link)
+func (d directoryStore) CreateObject(ctx context.Context, name string, content []byte) error {
+	return d.writeObject(ctx, name, bytes.NewReader(content), os.Link)
 }
 
-func (d directoryStore) WriteObject(_ context.Context, name string, content io.Reader, _ int64) error {
-	return d.writeFile(name, content, os.Rename)
+func (d directoryStore) WriteObject(ctx context.Context, name string, content io.Reader, _ int64) error {
+	return d.writeObject(ctx, name, content, os.Rename)
+}
+
+func (d directoryStore) writeObject(ctx context.Context, name string, content io.Reader, publishFile func(oldPath, newPath string) error) error {
+	_, err := runFileCall(ctx, func(timer *clock.ProgressTimer) (struct{}, error) {
+		return struct{}{}, d.writeFile(name, untimedReader{content, timer}, publishFile)
+	})
+	return d.addPath(name, err)
+}
+
+// addPath names the file in a timeout, as the errors of the system calls do.
+func (d directoryStore) addPath(name string, err error) error {
+	if _, isStalled := errors.AsType[*clock.StallError](err); isStalled {
+		return fmt.Errorf("%s: %w", filepath.Join(d.root, name), err)
+	}
+	return err
 }
 
 func (d directoryStore) writeFile(name string, content io.Reader, publishFile func(oldPath, newPath string) error) error {
-	path := filepath.Join(d.root, name)
-	partDirectory := filepath.Join(d.root, partDirectoryName)
-	if err := errors.Join(makeDirectory(partDirectory), makeDirectory(filepath.Dir(path))); err != nil {
+	groupMode, err := d.prepareRoot()
+	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(partDirectory, filepath.Base(path)+".*")
+	path := filepath.Join(d.root, name)
+	partDirectory := filepath.Join(d.root, partDirectoryName)
+	if err := errors.Join(makeDirectory(partDirectory, groupMode), makeDirectory(filepath.Dir(path), groupMode)); err != nil {
+		return err
+	}
+	partPath := filepath.Join(partDirectory, filepath.Base(path)+"."+rand.Text())
+	file, err := os.OpenFile(partPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600|groupMode&0o040)
 	if err != nil {
 		return err
 	}
@@ -59,18 +85,38 @@ func (d directoryStore) writeFile(name string, content io.Reader, publishFile fu
 	return vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
-func makeDirectory(path string) error {
+// prepareRoot returns the permissions of root's group. A root that it creates gives the group none.
+func (d directoryStore) prepareRoot() (groupMode fs.FileMode, _ error) {
+	info, err := os.Stat(d.root)
+	if err != nil {
+		return 0, vfs.OS.MakeDirectory(d.root)
+	}
+	return info.Mode() & 0o070, nil
+}
+
+func makeDirectory(path string, groupMode fs.FileMode) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	return vfs.OS.MakeDirectory(path)
+	if err := os.Mkdir(path, 0o700|groupMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
-func (d directoryStore) OpenObject(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(filepath.Join(d.root, name))
+func (d directoryStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
+	content, err := openAbandonable(ctx, func() (io.ReadCloser, error) { return os.Open(filepath.Join(d.root, name)) })
+	return content, d.addPath(name, err)
 }
 
-func (d directoryStore) ListObjects(_ context.Context, directory, afterName string) ([]string, error) {
+func (d directoryStore) ListObjects(ctx context.Context, directory, afterName string) ([]string, error) {
+	names, err := runFileCall(ctx, func(timer *clock.ProgressTimer) ([]string, error) {
+		return d.readNames(directory, afterName, timer)
+	})
+	return names, d.addPath(directory, err)
+}
+
+func (d directoryStore) readNames(directory, afterName string, timer *clock.ProgressTimer) (names []string, _ error) {
 	file, err := os.Open(filepath.Join(d.root, directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -78,30 +124,60 @@ func (d directoryStore) ListObjects(_ context.Context, directory, afterName stri
 		return nil, err
 	}
 	defer file.Close()
-	names, err := file.Readdirnames(0)
-	names = slices.DeleteFunc(names, func(name string) bool { return name <= afterName })
-	slices.Sort(names)
-	return names, err
+	for {
+		page, err := file.Readdirnames(namesPerRead)
+		if errors.Is(err, io.EOF) {
+			slices.Sort(names)
+			return names, nil
+		} else if err != nil {
+			return nil, err
+		}
+		timer.RecordProgress()
+		names = append(names, slices.DeleteFunc(page, func(name string) bool { return name <= afterName })...)
+	}
+}
+
+func (d directoryStore) VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		names, err := d.ListObjects(ctx, directory, afterName)
+		if err != nil {
+			yield("", err)
+		}
+		for _, name := range names {
+			if !yield(name, nil) {
+				return
+			}
+		}
+	}
 }
 
 // RemoveObjects also removes the files that dead writers have left.
 func (d directoryStore) RemoveObjects(ctx context.Context, names []string) error {
-	partNames, err := d.ListObjects(ctx, partDirectoryName, "")
-	if err != nil {
-		return err
-	}
-	var abandonedNames []string
+	_, err := runFileCall(ctx, func(timer *clock.ProgressTimer) (struct{}, error) {
+		abandonedNames, err := d.listAbandonedParts(timer)
+		if err != nil {
+			return struct{}{}, err
+		}
+		for _, name := range append(abandonedNames, names...) {
+			if err := os.Remove(filepath.Join(d.root, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return struct{}{}, err
+			}
+			timer.RecordProgress()
+		}
+		return struct{}{}, nil
+	})
+	return d.addPath("", err)
+}
+
+// listAbandonedParts may err after a jump of the wall clock. That only fails a write, which its caller repeats.
+func (d directoryStore) listAbandonedParts(timer *clock.ProgressTimer) (names []string, _ error) {
+	partNames, err := d.readNames(partDirectoryName, "", timer)
 	for _, partName := range partNames {
 		name := filepath.Join(partDirectoryName, partName)
 		info, err := os.Stat(filepath.Join(d.root, name))
 		if err == nil && clock.ReadWallTime().Sub(info.ModTime()) > maxPartIdleTime {
-			abandonedNames = append(abandonedNames, name)
+			names = append(names, name)
 		}
 	}
-	for _, name := range append(abandonedNames, names...) {
-		if err := os.Remove(filepath.Join(d.root, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return names, err
 }

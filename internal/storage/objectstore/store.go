@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 )
 
 // Store holds objects whose names are NAME or DIRECTORY/NAME. An object is never visible in part, and it is durable
 // once its write has returned. A missing object gives fs.ErrNotExist. All methods are safe for concurrent use.
+//
+// Each method, and each read of an object, returns when its context ends, and fails after a timeout without progress.
+// A write that has failed may still take effect, and may still read its content.
 type Store interface {
 	// CreateObject returns fs.ErrExist if the object exists. Of concurrent calls for one name, at most one succeeds.
 	CreateObject(ctx context.Context, name string, content []byte) error
@@ -21,6 +25,8 @@ type Store interface {
 	// ListObjects returns the names in directory that follow afterName, without the directory, in ascending order.
 	// It may omit an object that is created during the call.
 	ListObjects(ctx context.Context, directory, afterName string) ([]string, error)
+	// VisitObjects is ListObjects for a caller that may stop early. An error is its last element.
+	VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error]
 	// RemoveObjects removes the objects in the order of names. They need not exist.
 	RemoveObjects(ctx context.Context, names []string) error
 }
