@@ -127,9 +127,9 @@ func listenInEmptyDirectory(path string) (_ net.Listener, releaseDirectory func(
 	if identity, err := lock.LoadIdentity(); err == nil && identity.ClusterID != 0 {
 		return nil, nil, lock.Close()
 	}
-	if err := checkStandbyDirectory(path); err != nil {
+	if err := datadir.CheckEmpty(path); err != nil {
 		return nil, nil, errors.Join(
-			fmt.Errorf("--standby-of: %w; if this replica is already a member of a cluster, omit that flag", err), lock.Close())
+			fmt.Errorf("--standby-of: %w; use an empty one, or omit that flag if this is a cluster's member", err), lock.Close())
 	}
 	directory, err := os.Open(path)
 	if err != nil {
@@ -147,17 +147,6 @@ func listenInEmptyDirectory(path string) (_ net.Listener, releaseDirectory func(
 		directory.Close()
 		lock.Close()
 	}), nil
-}
-
-// checkStandbyDirectory names a file that would keep a promotion from writing to the directory at path.
-func checkStandbyDirectory(path string) error {
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		if name := entry.Name(); name != standbySocketName && name != "lost+found" {
-			return fmt.Errorf("data directory %s holds %q, but a standby needs an empty one: remove that, or use a subdirectory", path, name)
-		}
-	}
-	return err
 }
 
 func (s *standbyServer) acceptRequests(ctx context.Context, requestListener net.Listener) {
@@ -226,7 +215,7 @@ func (s *standbyServer) preparePromotion(
 	if err != nil {
 		return nil, err
 	}
-	if err := checkStandbyDirectory(s.target.DataDirectory); err != nil {
+	if err := datadir.CheckEmpty(s.target.DataDirectory, standbySocketName); err != nil {
 		return nil, err
 	}
 	revision, err := backup.ResolveRevision(machine.GetStore().GetRevision(), options.revision, time.Now())

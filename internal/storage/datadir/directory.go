@@ -122,15 +122,18 @@ func (d *Directory) Populate(write func() error) error {
 	return errors.Join(vfs.OS.Remove(marker), vfs.OS.SyncDirectory(d.Path))
 }
 
-// CheckEmpty fails if path holds anything but a mount point's lost+found, and the sightings of a waiting replica. It need not exist.
-func CheckEmpty(path string) error {
+// CheckEmpty fails if path holds anything but a mount point's lost+found, the sightings of a waiting replica, and ownNames.
+// It need not exist.
+func CheckEmpty(path string, ownNames ...string) error {
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	ignoredNames := []string{"lost+found", sightingsFileName, sightingsFileName + vfs.TemporarySuffix}
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !slices.Contains(ignoredNames, entry.Name()) }) {
-		return fmt.Errorf("data directory %s is not empty", path)
+	ignoredNames := append([]string{"lost+found", sightingsFileName, sightingsFileName + vfs.TemporarySuffix}, ownNames...)
+	for _, entry := range entries {
+		if !slices.Contains(ignoredNames, entry.Name()) {
+			return fmt.Errorf("data directory %s is not empty: it holds %q", path, entry.Name())
+		}
 	}
 	return nil
 }
