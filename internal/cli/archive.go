@@ -165,13 +165,22 @@ func newArchiveRestoreCommand() *cobra.Command {
 	return command
 }
 
+const estimatedTimeWarning = "warning: the archive has only estimated times here, as release 0.5 wrote them; " +
+	"if its archiver was behind, earlier writes are missing too"
+
 func printRestorePoint(output io.Writer, point archive.RestorePoint, follower *archive.Follower) {
 	switch {
 	case point == archive.RestorePoint{}:
 		fmt.Fprintf(output, "the archive is complete up to %s; later writes may be lost\n",
 			archive.FormatTime(follower.GetCompleteTime()))
+	case !point.Time.IsZero() && follower.GetCompleteTime().Before(point.Time):
+		fmt.Fprintf(output, "the state is complete up to %s; it may lack the writes of the %v until --to-time\n",
+			archive.FormatTime(follower.GetCompleteTime()), point.Time.Sub(follower.GetCompleteTime()).Round(time.Millisecond))
 	case point.Revision != 0 && follower.GetRevision() > point.Revision:
 		fmt.Fprintf(output, "the change of revision %d also caused the grants and claims up to revision %d, which end\n",
 			point.Revision, follower.GetRevision())
+	}
+	if point.Revision == 0 && follower.HasEstimatedTime() {
+		fmt.Fprintln(output, estimatedTimeWarning)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/memory"
 	"quorate/internal/service/archive"
 	"quorate/internal/transport/listener"
@@ -71,8 +72,9 @@ func newArchiveRunCommand() *cobra.Command {
 		options.Endpoints = endpoints
 		options.Timeout = connection.timeout
 		options.Logger = logging.buildLogger(command)
-		options.Connect = func(ctx context.Context, endpoint string) (*grpc.ClientConn, error) {
-			return connection.connectToEndpoint(ctx, endpoint, loadTLSConfig)
+		options.ReadWallTime = clock.ReadWallTime
+		options.Connect = func(ctx context.Context, endpoint string, observeBytes func(int)) (*grpc.ClientConn, error) {
+			return connection.connectToEndpoint(ctx, endpoint, loadTLSConfig, observeBytes)
 		}
 		archiver := archive.NewArchiver(options)
 		var metricsListener net.Listener
@@ -104,7 +106,7 @@ func serveMetrics(metricsListener net.Listener, allowedHosts []string, registerM
 // connectToEndpoint returns a connection whose streams carry the user's token. Unlike etcd's client, it does not
 // wait for an endpoint that is down, and it reads the TLS files again. loadTLSConfig is nil for plaintext.
 func (o *connectionOptions) connectToEndpoint(
-	ctx context.Context, endpoint string, loadTLSConfig func() (*tls.Config, error),
+	ctx context.Context, endpoint string, loadTLSConfig func() (*tls.Config, error), observeBytes func(int),
 ) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if loadTLSConfig != nil {
@@ -112,6 +114,7 @@ func (o *connectionOptions) connectToEndpoint(
 		tlsConfig, _ := loadTLSConfig()
 		transport = credentials.NewTLS(tlsConfig)
 	}
+	transport = observedCredentials{transport, observeBytes}
 	var token string
 	addToken := func(
 		ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string,
@@ -133,4 +136,29 @@ func (o *connectionOptions) connectToEndpoint(
 	}
 	token = response.GetToken()
 	return conn, nil
+}
+
+// observedCredentials reports the size of each read of a connection. Unlike a dialer, it keeps gRPC's use of HTTP proxies.
+type observedCredentials struct {
+	credentials.TransportCredentials
+	observeBytes func(int)
+}
+
+func (c observedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c.TransportCredentials.ClientHandshake(ctx, authority, observedConn{conn, c.observeBytes})
+}
+
+func (c observedCredentials) Clone() credentials.TransportCredentials {
+	return observedCredentials{c.TransportCredentials.Clone(), c.observeBytes}
+}
+
+type observedConn struct {
+	net.Conn
+	observeBytes func(int)
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.observeBytes(byteCount)
+	return byteCount, err
 }

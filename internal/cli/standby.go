@@ -132,6 +132,12 @@ func (r *standbyResponse) printText(output io.Writer) {
 		fmt.Fprintf(output, "the standby has revision %d of cluster %s, complete up to %s (%v ago)\n",
 			r.Revision, r.FormerClusterID, archive.FormatTime(r.CompleteTime), time.Since(r.CompleteTime).Round(100*time.Millisecond))
 		fmt.Fprintln(output, "a promotion loses the writes that the cluster acknowledged after that time")
+		if r.HasEstimatedTime {
+			fmt.Fprintln(output, estimatedTimeWarning)
+		}
+		if time.Until(r.CompleteTime) > time.Second {
+			fmt.Fprintln(output, "warning: that time is in the future, so the clock of this machine or of the first site is wrong")
+		}
 	}
 	if r.Problem != "" {
 		fmt.Fprintf(output, "problem: %s\n", r.Problem)

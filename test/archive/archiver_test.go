@@ -219,7 +219,7 @@ func TestBadObjectsAreNamedAndNeverSkipped(t *testing.T) {
 		{base, "is damaged", flipBit(base)},
 		{base, "belongs to cluster", readFile(listObjects(t, locations[1], "base")[0])},
 		{filepath.Join(locations[0], "head.json"), "is damaged", []byte("{")},
-		{filepath.Join(locations[0], "archive.json"), "is missing", nil},
+		{filepath.Join(locations[0], "archive.json"), "is damaged", []byte("{")},
 	} {
 		original := readFile(test.path)
 		testutil.RequireNoError(t, os.Remove(test.path))

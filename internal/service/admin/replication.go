@@ -55,6 +55,9 @@ func (s *replicationService) authorizeFollower(ctx context.Context, clusterID ui
 func (s *replicationService) FollowLog(
 	request *replicationpb.FollowLogRequest, stream replicationpb.Replication_FollowLogServer,
 ) error {
+	if request.IsProbe {
+		return s.answerProbe(request, stream)
+	}
 	ctx := stream.Context()
 	logOutcome := s.audit.BeginAction(ctx, "archive.followLog")
 	barrierTime := clock.ReadMonotonic()
@@ -78,6 +81,18 @@ func (s *replicationService) FollowLog(
 		}
 	}
 	return err
+}
+
+// answerProbe sends no data, so it is not audited.
+func (s *replicationService) answerProbe(request *replicationpb.FollowLogRequest, stream replicationpb.Replication_FollowLogServer) error {
+	if err := s.authorizeFollower(stream.Context(), request.ClusterId); err != nil {
+		return err
+	}
+	return stream.Send(&replicationpb.LogBatch{
+		ClusterId:        s.node.ClusterID,
+		After:            &replicationpb.LogPosition{Index: s.node.Replica.GetAppliedIndex()},
+		UnixMicroseconds: clock.ReadWallTime().UnixMicro(),
+	})
 }
 
 // findStartPosition must follow a read barrier.

@@ -2,16 +2,19 @@
 //
 // An archive holds these objects. Decimal numbers have 20 digits, so that the names sort by them.
 //
-//	archive.json                            the format and the cluster; created once
+//	archive.json                            the format and the cluster; created again if a bucket's age rule removes it
 //	log/FIRST_INDEX.segment                 a replicationpb.Segment; the next one starts where it ends
 //	base/INDEX-REVISION-TIME-CLUSTER.backup a backup file on which later entries replay; TIME in Unix microseconds
 //	head.json                               a lower bound of the archive's end; precedes the log, and is replaced every segmentInterval
 //
 // Only one writer can create a segment, so any number of archivers extend one chain.
+//
+// Only indexes order the content. Times are bounds, which come from read barriers (timeline) and a vote of clocks (labelClock).
 package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,8 +30,6 @@ const (
 	formatVersion   = 1
 	descriptionName = "archive.json"
 	headName        = "head.json"
-	// requestTimeout limits the requests to the store, except those for the content of a base.
-	requestTimeout = time.Minute
 )
 
 // ErrNoArchive means that no archiver has written to the location yet.
@@ -56,15 +57,25 @@ type description struct {
 type Head struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	LastIndex uint64 `json:"last_index"`
-	// CurrentTime is the archiver's time when it last had all acknowledged writes. They end at or before LastIndex.
-	// It is zero until then.
+	// Every write that was acknowledged before CurrentTime is at or before LastIndex. It is zero while no such time is known.
 	CurrentTime time.Time `json:"current_time"`
+	// ContactTime is that of the cluster's latest read barrier, so the head also changes while the log is stuck.
+	// Release 0.5 omits it, and its CurrentTime can be late.
+	ContactTime time.Time `json:"contact_time,omitzero"`
+	// WriteInterval is the time since the same archiver's previous head.
+	WriteInterval time.Duration `json:"write_interval_nanoseconds,omitempty"`
+}
+
+func (h Head) isEqual(other Head) bool {
+	return h.LastIndex == other.LastIndex && h.CurrentTime.Equal(other.CurrentTime) && h.ContactTime.Equal(other.ContactTime)
 }
 
 // Archive is the archive of one cluster. It is safe for concurrent use.
 type Archive struct {
 	ClusterID uint64
 	store     objectstore.Store
+	// lacksDescription means that Open took ClusterID from a base.
+	lacksDescription bool
 }
 
 // Open returns the existing archive in store, or ErrNoArchive.
@@ -73,10 +84,7 @@ func Open(ctx context.Context, store objectstore.Store) (*Archive, error) {
 	var described description
 	switch err := a.readJSON(ctx, descriptionName, &described); {
 	case errors.Is(err, fs.ErrNotExist):
-		if indexes, _ := a.listSegments(ctx, 0); len(indexes) > 0 {
-			return nil, newObjectError(descriptionName, "is missing")
-		}
-		return nil, ErrNoArchive
+		return openWithoutDescription(ctx, store)
 	case err != nil:
 		return nil, err
 	case described.FormatVersion != formatVersion || described.ClusterID == 0:
@@ -85,6 +93,23 @@ func Open(ctx context.Context, store objectstore.Store) (*Archive, error) {
 	}
 	a.ClusterID = described.ClusterID
 	return a, nil
+}
+
+// openWithoutDescription requires a base, because an archiver writes its other objects to an unmounted directory too.
+func openWithoutDescription(ctx context.Context, store objectstore.Store) (*Archive, error) {
+	a := &Archive{store: store, lacksDescription: true}
+	bases, err := a.ListBases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(bases) > 0 {
+		a.ClusterID = bases[len(bases)-1].ClusterID
+		return a, nil
+	}
+	for _, err := range a.visitSegments(ctx, 0) {
+		return nil, cmp.Or(err, newObjectError(descriptionName, "is missing"))
+	}
+	return nil, ErrNoArchive
 }
 
 // errUnconditionalStore refuses a store in which two archivers would overwrite each other's segments.
@@ -103,12 +128,13 @@ func (a *Archive) createDescription(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return a.createObject(ctx, descriptionName, content)
+	return a.store.CreateObject(ctx, descriptionName, content)
 }
 
 // errArchiveReplaced stops an archiver whose directory was unmounted, or whose objects were removed.
 var errArchiveReplaced = errors.New("the location no longer holds this archive")
 
+// checkDescription also creates a description that has expired.
 func (a *Archive) checkDescription(ctx context.Context) error {
 	current, err := Open(ctx, a.store)
 	if err == nil {
@@ -117,19 +143,26 @@ func (a *Archive) checkDescription(ctx context.Context) error {
 	if _, isBad := errors.AsType[*ObjectError](err); isBad || errors.Is(err, ErrNoArchive) {
 		return fmt.Errorf("%w: %w", errArchiveReplaced, err)
 	}
-	return err
+	if err != nil || !current.lacksDescription {
+		return err
+	}
+	if err := a.createDescription(ctx); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // checkExclusiveCreation verifies that the store refuses to create an object twice.
 func (a *Archive) checkExclusiveCreation(ctx context.Context) error {
-	switch err := a.createDescription(ctx); {
-	case err == nil:
-		return errUnconditionalStore
-	case errors.Is(err, fs.ErrExist):
-		return nil
-	default:
-		return err
+	// The first creation succeeds if the description has just expired.
+	for range 2 {
+		if err := a.createDescription(ctx); errors.Is(err, fs.ErrExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
+	return errUnconditionalStore
 }
 
 // ReadHead returns an *ObjectError for a missing head, which an archive has from before its first base.
@@ -150,7 +183,7 @@ func (a *Archive) createHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := a.createObject(ctx, headName, content); !errors.Is(err, fs.ErrExist) {
+	if err := a.store.CreateObject(ctx, headName, content); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
@@ -161,8 +194,6 @@ func (a *Archive) writeHead(ctx context.Context, head Head) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	return a.store.WriteObject(ctx, headName, bytes.NewReader(content), int64(len(content)))
 }
 
@@ -185,8 +216,6 @@ func (a *Archive) readJSON(ctx context.Context, name string, value any) error {
 }
 
 func (a *Archive) readObject(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	content, err := a.store.OpenObject(ctx, name)
 	if err != nil {
 		return nil, err
@@ -196,23 +225,9 @@ func (a *Archive) readObject(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (a *Archive) checkExistence(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	content, err := a.store.OpenObject(ctx, name)
 	if err != nil {
 		return err
 	}
 	return content.Close()
-}
-
-func (a *Archive) createObject(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.store.CreateObject(ctx, name, content)
-}
-
-func (a *Archive) listObjects(ctx context.Context, directory, afterName string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.store.ListObjects(ctx, directory, afterName)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ import (
 const (
 	// retryInterval is the pause after each endpoint has failed once.
 	retryInterval = 100 * time.Millisecond
+	// minGapDelay and maxGapDelay bound the search for a replica that has the next entry.
+	minGapDelay = time.Second
+	maxGapDelay = 10 * time.Second
 	// failureLogInterval limits the log lines of a lasting failure.
 	failureLogInterval = 5 * time.Second
 )
@@ -32,7 +36,10 @@ type ArchiverOptions struct {
 	Store     objectstore.Store
 	Endpoints []string
 	// Connect returns an authenticated connection to one endpoint, whose calls fail at once if it is down.
-	Connect func(ctx context.Context, endpoint string) (*grpc.ClientConn, error)
+	// It calls observeBytes with the size of each read from the network.
+	Connect func(ctx context.Context, endpoint string, observeBytes func(byteCount int)) (*grpc.ClientConn, error)
+	// ReadWallTime is the clock of this machine.
+	ReadWallTime func() time.Time
 	// Timeout is the silence of a replica after which the log continues from another.
 	Timeout      time.Duration
 	BaseInterval time.Duration
@@ -44,42 +51,73 @@ type ArchiverOptions struct {
 // Archiver copies the log and the bases of a cluster to an archive. It keeps no state of its own.
 type Archiver struct {
 	options ArchiverOptions
-	// archive is set, and logStarted is closed, once a replica has continued the archived log.
-	archive    *Archive
-	logStarted chan struct{}
-	markStart  func()
-	// minBaseIndex is that of the last segment, and newestBase is nil until one is known.
-	minBaseIndex atomic.Uint64
-	newestBase   atomic.Pointer[Base]
-	// nextListingTime is monotonic, and belongs to archiveBases.
-	nextListingTime time.Duration
-	metrics         archiverMetrics
+	// archive is set before opened is closed. logStarted is closed once a replica has continued the archived log.
+	archive            *Archive
+	opened, logStarted chan struct{}
+	markStart          func()
+	labelClock         *labelClock
+	timeline           timeline
+	// minBaseIndex is that of the last segment, lostIndex is at or above the latest entry that the store has lost,
+	// and newestBase is nil until one is known.
+	minBaseIndex, lostIndex atomic.Uint64
+	newestBase              atomic.Pointer[Base]
+	// intactSegments maps the first index of each recent segment that this archiver has written or read to its last index.
+	intactSegments sync.Map
+	metrics        archiverMetrics
 }
 
 // NewArchiver returns an Archiver that has not started.
 func NewArchiver(options ArchiverOptions) *Archiver {
-	a := &Archiver{options: options, logStarted: make(chan struct{})}
+	a := &Archiver{options: options, opened: make(chan struct{}), logStarted: make(chan struct{})}
 	a.markStart = sync.OnceFunc(func() { close(a.logStarted) })
-	a.metrics.currentTime.Store(new(clock.ReadWallTime()))
 	return a
 }
 
 // Run archives until ctx ends. It returns early only with an error that no retry can resolve.
 func (a *Archiver) Run(ctx context.Context) (err error) {
-	if a.archive, err = Open(ctx, a.options.Store); err != nil && !errors.Is(err, ErrNoArchive) {
+	var head Head
+	switch a.archive, err = Open(ctx, a.options.Store); {
+	case err == nil:
+		close(a.opened)
+		// Without a head, this archiver has no evidence of an earlier time.
+		head, _ = a.archive.ReadHead(ctx)
+	case !errors.Is(err, ErrNoArchive):
 		return fmt.Errorf("open the archive: %w", err)
 	}
+	a.labelClock = newLabelClock(a.options.ReadWallTime, head.CurrentTime, a.options.Logger)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return a.archiveLog(ctx) })
 	tasks.Go(func() error { return a.archiveBases(ctx) })
+	select {
+	case <-a.opened:
+	case <-ctx.Done():
+		return tasks.Wait()
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { a.maintainArchive(ctx, head.CurrentTime) })
+	for _, endpoint := range a.listDistinctEndpoints() {
+		others.Go(func() { a.probeEndpoint(ctx, endpoint) })
+	}
 	return tasks.Wait()
+}
+
+func (a *Archiver) listDistinctEndpoints() []string {
+	return slices.Compact(slices.Sorted(slices.Values(a.options.Endpoints)))
 }
 
 // hasUsableBase reports whether a restore can reach the end of the archived log.
 func (a *Archiver) hasUsableBase() bool {
 	base := a.newestBase.Load()
-	return base != nil && base.Index >= a.minBaseIndex.Load()
+	return base != nil && base.Index >= max(a.minBaseIndex.Load(), a.lostIndex.Load())
 }
+
+// replicaError marks the failure of an endpoint. Every other error is the store's, and says nothing about a replica.
+type replicaError struct {
+	error
+}
+
+func (e replicaError) Unwrap() error { return e.error }
 
 // endpointRotation selects the endpoint of each attempt, and reports the failures.
 type endpointRotation struct {
@@ -87,8 +125,10 @@ type endpointRotation struct {
 	activity      string
 	endpointIndex int
 	logLimiter    rate.Sometimes
-	// failureCount counts the attempts since the last success, and refusal is the latest of their errors that no retry resolves.
-	failureCount int
+	// failureCodes has the latest error of each endpoint that has failed since the last success or error of the store.
+	// failureTime is that of the first, and refusal is the latest of their errors that no retry resolves.
+	failureCodes map[int]codes.Code
+	failureTime  time.Duration
 	refusal      error
 }
 
@@ -96,19 +136,36 @@ type endpointRotation struct {
 func (a *Archiver) newRotation(activity string) *endpointRotation {
 	return &endpointRotation{
 		Archiver: a, activity: activity, endpointIndex: rand.IntN(len(a.options.Endpoints)),
-		logLimiter: rate.Sometimes{First: len(a.options.Endpoints), Interval: failureLogInterval},
+		failureCodes: map[int]codes.Code{},
+		logLimiter:   rate.Sometimes{First: len(a.options.Endpoints), Interval: failureLogInterval},
 	}
 }
 
 func (r *endpointRotation) getEndpoint() string { return r.options.Endpoints[r.endpointIndex] }
 
 func (r *endpointRotation) recordSuccess() {
-	r.failureCount = 0
+	clear(r.failureCodes)
 	r.refusal = nil
 }
 
 // hasTriedAll reports whether each endpoint has failed since the last success.
-func (r *endpointRotation) hasTriedAll() bool { return r.failureCount >= len(r.options.Endpoints) }
+func (r *endpointRotation) hasTriedAll() bool { return len(r.failureCodes) == len(r.options.Endpoints) }
+
+// isEntryLost reports whether each endpoint has failed, and at least one because it lacks the next entry.
+// The attempts last a while, because an endpoint may be a load balancer, and a replica that is down may be restarting.
+func (r *endpointRotation) isEntryLost() bool {
+	lackingCount := 0
+	for _, code := range r.failureCodes {
+		if code == codes.OutOfRange {
+			lackingCount++
+		}
+	}
+	delay := maxGapDelay
+	if lackingCount == len(r.options.Endpoints) {
+		delay = minGapDelay
+	}
+	return lackingCount > 0 && r.hasTriedAll() && clock.ReadMonotonic()-r.failureTime >= delay
+}
 
 // handleFailure selects the next endpoint, or returns a permanent error.
 // One endpoint may lead to another cluster, so a refusal is permanent only if no other endpoint works.
@@ -116,43 +173,42 @@ func (r *endpointRotation) handleFailure(err error) error {
 	if errors.Is(err, errUnconditionalStore) || errors.Is(err, errArchiveReplaced) {
 		return err
 	}
-	switch status.Code(err) {
-	case codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument:
-		r.refusal = fmt.Errorf("%s from %s: %w", r.activity, r.getEndpoint(), err)
-	default:
+	r.metrics.failureCount.Add(1)
+	if _, isOfReplica := errors.AsType[replicaError](err); !isOfReplica {
+		// What the replicas answered before may be outdated when the store works again.
+		r.recordSuccess()
+		r.logLimiter.Do(func() { r.options.Logger.Warn("cannot "+r.activity, "error", err) })
+		return nil
 	}
-	r.failureCount++
+	if len(r.failureCodes) == 0 {
+		r.failureTime = clock.ReadMonotonic()
+	}
+	r.failureCodes[r.endpointIndex] = status.Code(err)
+	if isRefusal(err) {
+		r.refusal = fmt.Errorf("%s from %s: %w", r.activity, r.getEndpoint(), err)
+	}
 	if r.refusal != nil && r.hasTriedAll() {
 		return r.refusal
 	}
-	r.metrics.failureCount.Add(1)
 	r.logLimiter.Do(func() { r.options.Logger.Warn("cannot "+r.activity, "endpoint", r.getEndpoint(), "error", err) })
 	r.endpointIndex = (r.endpointIndex + 1) % len(r.options.Endpoints)
 	return nil
 }
 
-// silenceTimer cancels a context when the peer of a stream has sent nothing for timeout.
-type silenceTimer struct {
-	timer   *time.Timer
-	timeout time.Duration
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
+func isRefusal(err error) bool {
+	return slices.Contains([]codes.Code{codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument}, status.Code(err))
 }
 
-func startSilenceTimer(ctx context.Context, timeout time.Duration) *silenceTimer {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress within %v", timeout)) })
-	return &silenceTimer{timer: timer, timeout: timeout, ctx: ctx, cancel: cancel}
-}
+// minProgressBytes exceeds the pings of a replica that sends no data.
+const minProgressBytes = 256
 
-func (s *silenceTimer) restartTimer() { s.timer.Reset(s.timeout) }
-
-// finishStream cancels the context. It returns the timeout if that has caused err, and otherwise err.
-func (s *silenceTimer) finishStream(err error) error {
-	s.timer.Stop()
-	s.cancel(err)
-	if err == nil {
-		return nil
-	}
-	return context.Cause(s.ctx)
+// connectWithTimer returns a connection on which the bytes of an incomplete message count as progress.
+func (a *Archiver) connectWithTimer(ctx context.Context, endpoint string, timer *clock.ProgressTimer) (*grpc.ClientConn, error) {
+	var receivedBytes atomic.Int64
+	return a.options.Connect(ctx, endpoint, func(byteCount int) {
+		if receivedBytes.Add(int64(byteCount)) >= minProgressBytes {
+			receivedBytes.Store(0)
+			timer.RecordProgress()
+		}
+	})
 }

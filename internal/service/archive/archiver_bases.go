@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"quorate/internal/platform/clock"
@@ -12,7 +14,7 @@ import (
 )
 
 const (
-	// baseTimeout covers the replica's preparation of a large base, and the upload of one part.
+	// baseTimeout covers the replica's preparation of a large base.
 	baseTimeout = time.Minute
 	// baseListingInterval bounds the time until a base that the operator has removed is replaced.
 	baseListingInterval = 5 * time.Second
@@ -23,6 +25,14 @@ const (
 
 var errTruncatedBase = errors.New("the stream of the base ended early")
 
+// baseWriter decides by boot time when a base is due. It reads a base's own time only in its first listing.
+type baseWriter struct {
+	*Archiver
+	// listingTime is the boot time of the latest listing, or 0. creationTimes has a boot time for each base in it.
+	listingTime   time.Duration
+	creationTimes map[string]time.Duration
+}
+
 // archiveBases runs beside archiveLog, so that the log stays current however long a base takes.
 func (a *Archiver) archiveBases(ctx context.Context) error {
 	select {
@@ -30,9 +40,10 @@ func (a *Archiver) archiveBases(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	writer := &baseWriter{Archiver: a}
 	rotation := a.newRotation("archive a base")
 	for delay := minBaseRetryInterval; ; {
-		switch hasStarted, err := a.renewBase(ctx, rotation.getEndpoint()); {
+		switch hasStarted, err := writer.renewBase(ctx, rotation.getEndpoint()); {
 		case err == nil || ctx.Err() != nil:
 			rotation.recordSuccess()
 			delay = minBaseRetryInterval
@@ -50,67 +61,96 @@ func (a *Archiver) archiveBases(ctx context.Context) error {
 	}
 }
 
-func (a *Archiver) isBaseDue() bool {
-	return !a.hasUsableBase() || clock.ReadWallTime().Sub(a.newestBase.Load().Time) >= a.options.BaseInterval
+func (w *baseWriter) isBaseDue() bool {
+	return !w.hasUsableBase() || clock.ReadBootTime() >= *w.metrics.baseDueTime.Load()
 }
 
-// renewBase archives a base if one is due, and then applies the retention.
-func (a *Archiver) renewBase(ctx context.Context, endpoint string) (hasStarted bool, _ error) {
-	if !a.isBaseDue() && clock.ReadMonotonic() < a.nextListingTime {
-		return false, nil
+func (w *baseWriter) refreshBases(ctx context.Context) error {
+	if err := w.archive.checkDescription(ctx); err != nil {
+		return err
 	}
-	if err := a.archive.checkDescription(ctx); err != nil {
-		return false, err
-	}
-	bases, err := a.archive.listOwnBases(ctx)
+	listingTime := clock.ReadBootTime()
+	bases, err := w.archive.listOwnBases(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
-	a.nextListingTime = clock.ReadMonotonic() + baseListingInterval
-	var newest *Base
-	if len(bases) > 0 {
-		newest = &bases[len(bases)-1]
+	creationTimes := map[string]time.Duration{}
+	for _, base := range bases {
+		creationTime, isKnown := w.creationTimes[base.GetName()]
+		if !isKnown {
+			creationTime = w.estimateCreationTime(base, listingTime)
+		}
+		creationTimes[base.GetName()] = creationTime
 	}
-	a.newestBase.Store(newest)
-	if !a.isBaseDue() {
+	w.listingTime = listingTime
+	w.creationTimes = creationTimes
+	if len(bases) == 0 {
+		w.newestBase.Store(nil)
+	} else {
+		w.setNewestBase(bases[len(bases)-1])
+	}
+	return nil
+}
+
+// estimateCreationTime errs toward an early next base. A base from the future counts as due.
+func (w *baseWriter) estimateCreationTime(base Base, now time.Duration) time.Duration {
+	if w.listingTime != 0 {
+		return w.listingTime
+	}
+	age := w.labelClock.convertBootTime(now).Sub(base.Time)
+	if age < -maxClockDifference {
+		age = w.options.BaseInterval
+	}
+	return now - age
+}
+
+func (w *baseWriter) setNewestBase(base Base) {
+	w.metrics.baseDueTime.Store(new(slices.Max(slices.Collect(maps.Values(w.creationTimes))) + w.options.BaseInterval))
+	w.newestBase.Store(&base)
+}
+
+// renewBase archives a base if one is due.
+func (w *baseWriter) renewBase(ctx context.Context, endpoint string) (hasStarted bool, _ error) {
+	if !w.isBaseDue() && clock.ReadBootTime() < w.listingTime+baseListingInterval {
 		return false, nil
 	}
-	base, err := a.copyBase(ctx, endpoint)
+	if err := w.refreshBases(ctx); err != nil || !w.isBaseDue() {
+		return false, err
+	}
+	startTime := clock.ReadBootTime()
+	base, err := w.copyBase(ctx, endpoint)
 	if err != nil {
 		return base.Index != 0, err
 	}
-	a.newestBase.Store(&base)
-	a.options.Logger.Info("archived a base", "name", base.GetName(), "revision", base.Revision)
-	removedCount, err := a.archive.removeExpired(ctx, clock.ReadWallTime().Add(-a.options.Retention))
-	if err == nil && removedCount > 0 {
-		a.options.Logger.Info("removed expired objects", "count", removedCount)
-	}
-	return false, err
+	w.creationTimes[base.GetName()] = startTime
+	w.setNewestBase(base)
+	w.options.Logger.Info("archived a base", "name", base.GetName(), "revision", base.Revision)
+	return false, nil
 }
 
 func (a *Archiver) copyBase(ctx context.Context, endpoint string) (base Base, err error) {
-	silence := startSilenceTimer(ctx, a.options.Timeout)
-	defer func() { err = silence.finishStream(err) }()
-	conn, err := a.options.Connect(silence.ctx, endpoint)
+	timer, ctx := clock.StartProgressTimer(ctx, a.options.Timeout)
+	defer func() { _ = timer.FinishOperation(nil) }()
+	conn, err := a.connectWithTimer(ctx, endpoint, timer)
 	if err != nil {
-		return base, err
+		return base, replicaError{timer.FinishOperation(err)}
 	}
 	defer conn.Close()
 	request := &replicationpb.ReadBaseRequest{ClusterId: a.archive.ClusterID}
-	stream, err := replicationpb.NewReplicationClient(conn).ReadBase(silence.ctx, request)
+	stream, err := replicationpb.NewReplicationClient(conn).ReadBase(ctx, request)
 	if err != nil {
-		return base, err
+		return base, replicaError{timer.FinishOperation(err)}
 	}
-	silence.timeout = baseTimeout
-	silence.restartTimer()
-	reader := &baseReader{stream: stream, silence: silence, verifier: backup.NewTrailerVerifier()}
+	reader := &baseReader{stream: stream, timer: timer, verifier: backup.NewTrailerVerifier()}
 	if err := reader.receivePart(); err != nil {
 		return base, err
 	}
-	base = Base{Index: reader.part.Index, Revision: reader.part.Revision, Time: clock.ReadWallTime(), ClusterID: request.ClusterId}
+	baseTime := a.labelClock.convertBootTime(clock.ReadBootTime())
+	base = Base{Index: reader.part.Index, Revision: reader.part.Revision, Time: baseTime, ClusterID: request.ClusterId}
 	size := int64(len(reader.part.Data)) + reader.part.RemainingBytes
-	if err := a.options.Store.WriteObject(silence.ctx, base.GetName(), reader, size); err != nil {
-		return base, err
+	if err := a.options.Store.WriteObject(ctx, base.GetName(), reader, size); err != nil {
+		// A failure of the replica is the cause of ctx.
+		return base, timer.FinishOperation(err)
 	}
 	a.metrics.writtenBytes.Add(uint64(size))
 	return base, nil
@@ -119,20 +159,26 @@ func (a *Archiver) copyBase(ctx context.Context, endpoint string) (base Base, er
 // baseReader returns the last part of a base only if the whole passes its checksum.
 type baseReader struct {
 	stream   replicationpb.Replication_ReadBaseClient
-	silence  *silenceTimer
+	timer    *clock.ProgressTimer
 	verifier *backup.TrailerVerifier
 	// part holds the unread data.
 	part *replicationpb.BasePart
 }
 
-func (r *baseReader) receivePart() error {
+func (r *baseReader) receivePart() (err error) {
+	r.timer.RestartTimer(baseTimeout)
+	defer func() {
+		r.timer.StopTimer()
+		if err != nil {
+			err = replicaError{r.timer.FinishOperation(replicaError{err})}
+		}
+	}()
 	part, err := r.stream.Recv()
 	if errors.Is(err, io.EOF) {
 		return errTruncatedBase
 	} else if err != nil {
 		return err
 	}
-	r.silence.restartTimer()
 	r.verifier.AddBytes(part.Data)
 	if part.RemainingBytes == 0 {
 		if err := r.verifier.VerifyTrailer(); err != nil {

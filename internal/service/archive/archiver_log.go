@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/platform/clock"
@@ -22,6 +21,8 @@ const (
 	maxSegmentBytes = 16 << 20
 	// maxQueuedBatches arrive during an upload. When they are full, the stream pauses and the replica's log is the buffer.
 	maxQueuedBatches = 128
+	// finalWriteTimeout bounds the writes of an archiver that is being stopped.
+	finalWriteTimeout = 10 * time.Second
 	// maxBatchBytes exceeds the largest batch of a WAL.
 	maxBatchBytes = 64 << 20
 )
@@ -29,10 +30,10 @@ const (
 // errSuperseded means that the archive has a later segment than this archiver knew of.
 var errSuperseded = errors.New("another archiver has extended the archive")
 
-// receivedBatch has labeled entries.
 type receivedBatch struct {
 	*replicationpb.LogBatch
-	receiveTime time.Time
+	// requestTime and receiveTime are the boot times of the stream's request and of this batch.
+	requestTime, receiveTime time.Duration
 }
 
 // logWriter turns the batches of successive streams into segments.
@@ -40,24 +41,27 @@ type logWriter struct {
 	*Archiver
 	// tail is the last segment of the archive, or nil if it has none.
 	tail *segment
+	// tailUnixMicroseconds is a completion time of tail that the archive holds, or 0.
+	tailUnixMicroseconds int64
 	// hasBatches is set once the current stream has delivered any.
 	hasBatches bool
-	// entries follow tail, and complete the log up to currentTime.
-	entries     []*replicationpb.LogEntry
-	entryBytes  int
-	currentTime time.Time
+	// entries follow tail.
+	entries    []*replicationpb.LogEntry
+	entryBytes int
+	// labelOffset is that of the labelClock at the previous entry, or 0.
+	labelOffset time.Duration
+	// headIndex and headTime are the end of tail and the boot time at this writer's latest head, and contactTime is that in it.
+	headIndex             uint64
+	headTime, contactTime time.Duration
 }
 
-// archiveLog accepts a gap only after every endpoint has failed in turn, and one of them lacked the next entry.
 func (a *Archiver) archiveLog(ctx context.Context) error {
 	writer := &logWriter{Archiver: a}
 	rotation := a.newRotation("archive the log")
-	hasLackedEntry := false
 	for ctx.Err() == nil {
-		err := writer.copyStream(ctx, rotation.getEndpoint(), hasLackedEntry && rotation.hasTriedAll())
+		err := writer.copyStream(ctx, rotation.getEndpoint(), rotation.isEntryLost())
 		if writer.hasBatches {
 			rotation.recordSuccess()
-			hasLackedEntry = false
 		}
 		if ctx.Err() != nil || errors.Is(err, errSuperseded) {
 			continue
@@ -65,8 +69,7 @@ func (a *Archiver) archiveLog(ctx context.Context) error {
 		if err := rotation.handleFailure(err); err != nil {
 			return err
 		}
-		hasLackedEntry = hasLackedEntry || status.Code(err) == codes.OutOfRange
-		if rotation.failureCount%len(a.options.Endpoints) == 0 {
+		if len(rotation.failureCodes) == 0 || rotation.hasTriedAll() {
 			clock.SleepUnlessDone(ctx, retryInterval)
 		}
 	}
@@ -81,40 +84,66 @@ func (w *logWriter) loadTail(ctx context.Context) error {
 	if err := w.archive.checkDescription(ctx); err != nil {
 		return err
 	}
-	// This archiver replaces a missing or damaged head.
-	head, _ := w.archive.ReadHead(ctx)
-	var knownIndex uint64
 	if w.tail != nil {
-		knownIndex = getFirstIndex(w.tail)
-	} else if err := w.archive.checkExclusiveCreation(ctx); err != nil {
+		return w.loadLastSegment(ctx, getFirstIndex(w.tail), 0)
+	}
+	if err := w.archive.checkExclusiveCreation(ctx); err != nil {
 		return err
 	}
-	indexes, err := w.archive.listSegments(ctx, knownIndex)
-	if err != nil || len(indexes) == 0 {
+	head, err := w.archive.ReadHead(ctx)
+	if _, isBad := errors.AsType[*ObjectError](err); isBad {
+		// This archiver replaces it, and lists the whole log this once.
+		head = Head{}
+	} else if err != nil {
 		return err
 	}
-	tail, err := w.archive.readSegment(ctx, indexes[len(indexes)-1])
+	firstIndex, err := w.archive.findSegmentStart(ctx, head.LastIndex)
+	if err != nil {
+		return err
+	}
+	if err := w.loadLastSegment(ctx, firstIndex, firstIndex); err != nil {
+		return err
+	}
+	if w.tail != nil && head.LastIndex == w.tail.Last.Index && !head.ContactTime.IsZero() && !head.CurrentTime.IsZero() {
+		w.tailUnixMicroseconds = head.CurrentTime.UnixMicro()
+	}
+	return nil
+}
+
+// loadLastSegment reads the last segment that starts above afterIndex, or else the one at lastFirstIndex unless that is 0.
+func (w *logWriter) loadLastSegment(ctx context.Context, afterIndex, lastFirstIndex uint64) error {
+	for firstIndex, err := range w.archive.visitSegments(ctx, afterIndex) {
+		if err != nil {
+			return err
+		}
+		lastFirstIndex = firstIndex
+	}
+	if lastFirstIndex == 0 {
+		return nil
+	}
+	tail, err := w.archive.readSegment(ctx, lastFirstIndex)
 	if _, isDamaged := errors.AsType[*ObjectError](err); isDamaged {
 		return fmt.Errorf("%w; remove it, so that it is archived again", err)
 	} else if err != nil {
 		return err
 	}
 	w.setTail(tail)
-	if head.ClusterID == tail.ClusterId && head.LastIndex <= tail.Last.Index && !head.CurrentTime.IsZero() {
-		w.recordCurrentTime(head.CurrentTime)
-	}
 	return nil
 }
 
 func (w *logWriter) setTail(tail *segment) {
-	w.tail = &segment{After: tail.After, Last: tail.Last, MinBaseIndex: tail.MinBaseIndex}
+	w.tail = tail
+	w.tailUnixMicroseconds = tail.CompleteUnixMicroseconds
+	w.intactSegments.Store(getFirstIndex(tail), tail.Last.Index)
+	w.timeline.discardSamples(tail.Last.Index)
 	w.minBaseIndex.Store(tail.MinBaseIndex)
 	w.metrics.lastIndex.Store(tail.Last.Index)
 }
 
 // copyStream archives one stream until it fails or ctx ends. It then still writes what it has received.
 func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap bool) error {
-	*w = logWriter{Archiver: w.Archiver, tail: w.tail}
+	w.hasBatches = false
+	w.setEntries(nil)
 	if err := w.loadTail(ctx); err != nil {
 		return err
 	}
@@ -128,16 +157,24 @@ func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap 
 	var streamErr error
 	go func(archiver *Archiver) {
 		defer close(batches)
-		streamErr = archiver.receiveBatches(streamCtx, endpoint, request, batches)
+		streamErr = replicaError{archiver.receiveBatches(streamCtx, endpoint, request, batches)}
 	}(w.Archiver)
-	writeCtx := context.WithoutCancel(ctx)
+	writeCtx, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelWrites()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalWriteTimeout, cancelWrites) })()
 	ticker := time.NewTicker(segmentInterval)
 	defer ticker.Stop()
 	for {
 		var err error
 		select {
 		case <-ticker.C:
-			err = w.flushEntries(writeCtx)
+			// With a slow store, a tick is always ready.
+			for count := len(batches); count > 0 && err == nil; count-- {
+				err = w.addBatch(writeCtx, <-batches)
+			}
+			if err == nil {
+				err = w.flushEntries(writeCtx)
+			}
 		case batch, isOpen := <-batches:
 			if !isOpen {
 				if err := w.flushEntries(writeCtx); err != nil {
@@ -156,57 +193,78 @@ func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap 
 func (a *Archiver) receiveBatches(
 	ctx context.Context, endpoint string, request *replicationpb.FollowLogRequest, batches chan<- receivedBatch,
 ) (err error) {
-	silence := startSilenceTimer(ctx, a.options.Timeout)
-	defer func() { err = silence.finishStream(err) }()
-	conn, err := a.options.Connect(silence.ctx, endpoint)
+	timer, ctx := clock.StartProgressTimer(ctx, a.options.Timeout)
+	defer func() { err = timer.FinishOperation(err) }()
+	conn, err := a.connectWithTimer(ctx, endpoint, timer)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	silence.restartTimer()
-	client := replicationpb.NewReplicationClient(conn)
-	stream, err := client.FollowLog(silence.ctx, request, grpc.MaxCallRecvMsgSize(maxBatchBytes))
+	timer.RecordProgress()
+	requestTime := clock.ReadBootTime()
+	stream, err := replicationpb.NewReplicationClient(conn).FollowLog(ctx, request, grpc.MaxCallRecvMsgSize(maxBatchBytes))
 	for err == nil {
 		var batch *replicationpb.LogBatch
 		if batch, err = stream.Recv(); err != nil {
 			break
 		}
-		silence.timer.Stop()
+		timer.StopTimer()
 		select {
-		case batches <- labelBatch(batch, clock.ReadWallTime()):
+		case batches <- receivedBatch{batch, requestTime, clock.ReadBootTime()}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		silence.restartTimer()
+		timer.RestartTimer(a.options.Timeout)
 	}
 	return err
 }
 
-// labelBatch dates each entry back by the log time since, so that the labels are also right while the archiver catches up.
-// Log time never runs faster than real time, so a label is never early.
-func labelBatch(batch *replicationpb.LogBatch, receiveTime time.Time) receivedBatch {
-	for _, entry := range batch.Entries {
-		age := time.Duration(batch.AppliedLogTimeNanoseconds - entry.LogTimeNanoseconds)
-		entry.UnixMicroseconds = receiveTime.Add(-age).UnixMicro()
+// labelBatch sets both bounds of each entry's time. The arrival of a batch gives only an upper bound, which the log time
+// since an entry lowers, because log time never runs faster than real time.
+func (w *logWriter) labelBatch(batch receivedBatch) {
+	if len(batch.Entries) == 0 {
+		return
 	}
-	return receivedBatch{batch, receiveTime}
+	offset := w.labelClock.getOffset()
+	for position, entry := range batch.Entries {
+		index := batch.After.Index + 1 + uint64(position)
+		maxTime := batch.receiveTime - time.Duration(batch.AppliedLogTimeNanoseconds-entry.LogTimeNanoseconds)
+		if commitTime, isKnown := w.timeline.findCommitTime(index); isKnown {
+			maxTime = min(maxTime, commitTime)
+		}
+		entry.UnixMicroseconds = (maxTime + offset).Microseconds()
+		entry.MinUnixMicroseconds = w.tailUnixMicroseconds
+		if minTime, isKnown := w.timeline.findCompleteTime(index - 1); isKnown {
+			// The times that a step of the clock has skipped must not look like times without writes.
+			entry.MinUnixMicroseconds = (minTime + min(offset, cmp.Or(w.labelOffset, offset))).Microseconds()
+		}
+	}
+	w.labelOffset = offset
+}
+
+func (w *logWriter) setEntries(entries []*replicationpb.LogEntry) {
+	w.entries = entries
+	w.entryBytes = 0
+	for _, entry := range entries {
+		w.entryBytes += len(entry.Data)
+	}
 }
 
 func (w *logWriter) addBatch(ctx context.Context, batch receivedBatch) error {
 	if !w.hasBatches {
-		if err := w.beginStream(ctx, batch.LogBatch); err != nil {
+		if err := w.beginStream(ctx, batch); err != nil {
 			return err
 		}
 		w.hasBatches = true
 		w.markStart()
 	}
 	if expected := replicationpb.GetLastPosition(w.tail.Last, w.entries); !proto.Equal(batch.After, expected) {
-		return fmt.Errorf("a batch follows %+v, expected %+v", batch.After.Decode(), expected.Decode())
+		return replicaError{fmt.Errorf("a batch follows %+v, expected %+v", batch.After.Decode(), expected.Decode())}
 	}
+	w.labelBatch(batch)
 	w.entries = append(w.entries, batch.Entries...)
-	w.entryBytes += proto.Size(batch.LogBatch)
-	if batch.IsCurrent {
-		w.currentTime = batch.receiveTime.Add(-time.Duration(batch.BarrierAgeNanoseconds))
+	if len(batch.Entries) > 0 {
+		w.entryBytes += proto.Size(batch.LogBatch)
 	}
 	if w.entryBytes >= maxSegmentBytes {
 		return w.flushEntries(ctx)
@@ -215,16 +273,18 @@ func (w *logWriter) addBatch(ctx context.Context, batch receivedBatch) error {
 }
 
 // beginStream creates the archive, and records a gap if first does not continue it. Every archive starts with one.
-func (w *logWriter) beginStream(ctx context.Context, first *replicationpb.LogBatch) error {
+func (w *logWriter) beginStream(ctx context.Context, first receivedBatch) error {
 	if w.archive == nil {
 		created, err := createArchive(ctx, w.options.Store, first.ClusterId)
 		if err != nil {
 			return err
 		}
 		w.archive = created
+		close(w.opened)
 		// The next stream names the archive's cluster, which may be that of a concurrent archiver.
 		return errSuperseded
 	}
+	w.labelClock.waitForReplicas(ctx, len(w.listDistinctEndpoints()))
 	if w.tail == nil {
 		if err := w.archive.createHead(ctx); err != nil {
 			return err
@@ -234,6 +294,8 @@ func (w *logWriter) beginStream(ctx context.Context, first *replicationpb.LogBat
 	if first.After.GetIndex() <= after.GetIndex() {
 		return nil
 	}
+	// Such a stream starts at the replica's applied index after a read barrier.
+	w.timeline.addSample(barrierSample{first.After.Index, first.requestTime, first.receiveTime})
 	if err := w.writeSegment(ctx, &segment{After: after, Last: first.After, MinBaseIndex: first.After.Index}); err != nil {
 		return err
 	}
@@ -246,48 +308,125 @@ func (w *logWriter) beginStream(ctx context.Context, first *replicationpb.LogBat
 }
 
 func (w *logWriter) flushEntries(ctx context.Context) error {
-	if len(w.entries) > 0 {
+	for isDue := true; isDue && len(w.entries) > 0; {
 		last := replicationpb.GetLastPosition(w.tail.Last, w.entries)
-		next := &segment{After: w.tail.Last, Last: last, Entries: w.entries, MinBaseIndex: w.tail.MinBaseIndex}
-		if err := w.writeSegment(ctx, next); err != nil {
+		err := w.writeSegment(ctx, &segment{After: w.tail.Last, Last: last, Entries: w.entries, MinBaseIndex: w.tail.MinBaseIndex})
+		if errors.Is(err, errSuperseded) {
+			isDue, err = w.skipArchivedEntries(ctx)
+		} else {
+			w.setEntries(nil)
+		}
+		if err != nil {
 			return err
 		}
-		w.entries = nil
-		w.entryBytes = 0
 	}
-	if w.currentTime.IsZero() {
+	return w.refreshHead(ctx)
+}
+
+// skipArchivedEntries keeps the entries that follow another archiver's segments. They are due at once if that archiver
+// is behind, because it would otherwise win again. The error is errSuperseded if the stream has not reached their end.
+func (w *logWriter) skipArchivedEntries(ctx context.Context) (isDue bool, _ error) {
+	after := w.tail.Last
+	if err := w.loadLastSegment(ctx, after.Index, 0); err != nil {
+		return false, err
+	}
+	count := w.tail.Last.Index - after.Index
+	if count == 0 || count > uint64(len(w.entries)) || !proto.Equal(w.tail.Last, replicationpb.GetLastPosition(after, w.entries[:count])) {
+		return false, errSuperseded
+	}
+	w.setEntries(w.entries[count:])
+	dueTime := w.labelClock.convertBootTime(clock.ReadBootTime() - segmentInterval)
+	return len(w.entries) > 0 && w.entries[0].UnixMicroseconds < dueTime.UnixMicro(), nil
+}
+
+// refreshHead writes a head only if the cluster has answered since the previous one, so that a standby can tell whether it runs.
+func (w *logWriter) refreshHead(ctx context.Context) error {
+	contactTime, now := w.timeline.getContactTime(), clock.ReadBootTime()
+	if w.tail == nil || (w.headIndex == w.tail.Last.Index && (contactTime == w.contactTime || now-w.headTime < segmentInterval/2)) {
 		return nil
 	}
-	head := Head{ClusterID: w.archive.ClusterID, LastIndex: w.tail.Last.Index, CurrentTime: w.currentTime.UTC()}
+	if w.headTime == 0 && !w.hasBatches {
+		// The cluster may have another log.
+		return nil
+	}
+	head := Head{ClusterID: w.archive.ClusterID, LastIndex: w.tail.Last.Index, ContactTime: w.labelClock.convertBootTime(contactTime)}
+	if w.headTime != 0 {
+		head.WriteInterval = now - w.headTime
+	}
+	completeTime, isKnown := w.timeline.findCompleteTime(head.LastIndex)
+	if isKnown {
+		head.CurrentTime = w.labelClock.convertBootTime(completeTime)
+	} else if w.tailUnixMicroseconds != 0 {
+		head.CurrentTime = convertLabel(w.tailUnixMicroseconds)
+	}
+	if !isKnown || contactTime-completeTime > 2*segmentInterval {
+		// An archiver that is behind must not hide the end that another has reached, or that the store has lost.
+		if other, err := w.archive.ReadHead(ctx); err == nil && other.LastIndex > head.LastIndex {
+			head.LastIndex = other.LastIndex
+			head.CurrentTime = other.CurrentTime
+		}
+	}
 	if err := w.archive.writeHead(ctx, head); err != nil {
 		return err
 	}
-	w.recordCurrentTime(w.currentTime)
-	w.currentTime = time.Time{}
+	w.headIndex = w.tail.Last.Index
+	w.headTime = now
+	w.contactTime = contactTime
+	if isKnown {
+		w.recordCurrentTime(completeTime)
+	}
 	return nil
 }
 
 func (w *logWriter) writeSegment(ctx context.Context, next *segment) error {
 	next.ClusterId = w.archive.ClusterID
-	content, err := encodeSegment(next)
-	if err != nil {
-		return err
+	next.CompleteUnixMicroseconds = w.tailUnixMicroseconds
+	if completeTime, isKnown := w.timeline.findCompleteTime(next.Last.Index); isKnown {
+		next.CompleteUnixMicroseconds = w.labelClock.convertBootTime(completeTime).UnixMicro()
 	}
-	if err := w.archive.createObject(ctx, formatSegmentName(getFirstIndex(next)), content); errors.Is(err, fs.ErrExist) {
+	if err := w.createSegment(ctx, next); errors.Is(err, fs.ErrExist) {
 		return errSuperseded
 	} else if err != nil {
 		return err
 	}
-	w.metrics.writtenBytes.Add(uint64(len(content)))
-	// The name is also free if another archiver has used and removed it, but it removed the predecessor first.
-	// This segment then precedes every base, so no reader uses it, and loadTail finds the real end.
 	if w.tail != nil {
-		if err := w.archive.checkExistence(ctx, formatSegmentName(getFirstIndex(w.tail))); errors.Is(err, fs.ErrNotExist) {
-			return errSuperseded
-		} else if err != nil {
+		err := w.archive.checkExistence(ctx, formatSegmentName(getFirstIndex(w.tail)))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = w.replaceLostTail(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	w.setTail(next)
+	return nil
+}
+
+func (w *logWriter) createSegment(ctx context.Context, s *segment) error {
+	content, err := encodeSegment(s)
+	if err != nil {
+		return err
+	}
+	if err := w.options.Store.CreateObject(ctx, formatSegmentName(getFirstIndex(s)), content); err != nil {
+		return err
+	}
+	w.metrics.writtenBytes.Add(uint64(len(content)))
+	return nil
+}
+
+// replaceLostTail writes the missing predecessor of a new segment again, unless no base needs it. In that case another
+// archiver may have used and removed both names. No reader then uses the new segment, and a listing finds the real end.
+func (w *logWriter) replaceLostTail(ctx context.Context) error {
+	bases, err := w.archive.listOwnBases(ctx)
+	if err != nil {
+		return err
+	}
+	if len(bases) == 0 || bases[0].Index >= w.tail.Last.Index {
+		return errSuperseded
+	}
+	w.options.Logger.Error("the store has lost a segment, which is archived again", "name", formatSegmentName(getFirstIndex(w.tail)))
+	if err := w.createSegment(ctx, w.tail); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (b Base) GetName() string {
 
 // ListBases returns the bases, the oldest first.
 func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
-	names, err := a.listObjects(ctx, baseDirectory, "")
+	names, err := a.store.ListObjects(ctx, baseDirectory, "")
 	for _, name := range names {
 		var base Base
 		var unixMicroseconds int64
@@ -65,7 +65,6 @@ func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, e
 		return nil, err
 	}
 	defer content.Close()
-	defer context.AfterFunc(ctx, func() { content.Close() })()
 	reader := bufio.NewReader(content)
 	saved, err := snapshot.Read(reader)
 	if errors.Is(err, snapshot.ErrDamaged) {
@@ -92,25 +91,4 @@ func (a *Archive) loadBase(ctx context.Context, base Base) (*replica.Replayer, e
 	}
 	replayer.VerifiesHashes = true
 	return replayer, nil
-}
-
-// removeExpired keeps the newest base from before minTime and all that follows it, so that every later time can be
-// restored. It removes in ascending order, on which logWriter.writeSegment relies.
-func (a *Archive) removeExpired(ctx context.Context, minTime time.Time) (removedCount int, _ error) {
-	bases, err := a.listOwnBases(ctx)
-	if err != nil || len(bases) == 0 {
-		return 0, err
-	}
-	var names []string
-	for ; len(bases) > 1 && !bases[1].Time.After(minTime); bases = bases[1:] {
-		names = append(names, bases[0].GetName())
-	}
-	indexes, err := a.listSegments(ctx, 0)
-	if err != nil {
-		return 0, err
-	}
-	for _, index := range indexes[:max(findSegment(indexes, bases[0].Index+1), 0)] {
-		names = append(names, formatSegmentName(index))
-	}
-	return len(names), a.store.RemoveObjects(ctx, names)
 }

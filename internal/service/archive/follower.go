@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -28,20 +30,37 @@ func (e *GapError) Error() string {
 // Follower holds a base with the later entries applied. It skips no entry: it stops at the first that it cannot read.
 type Follower struct {
 	*replica.Replayer
-	// StopTime, unless zero, ends the replay with replica.ErrReplayStopped before the first later entry.
-	StopTime time.Time
-	// Head is the latest that the follower has reached.
+	// Head is the latest that the follower has read, whether or not it has reached it.
 	Head Head
 
-	// latestHeadTime is the highest Head.CurrentTime that it has read, whether or not it has reached it.
-	latestHeadTime time.Time
-	archive        *Archive
-	base           Base
-	// lastSegmentIndex and nextSegmentIndex are first indexes. Both are 0 until a segment has been applied.
-	lastSegmentIndex, nextSegmentIndex uint64
+	// isStopEntry, if set, ends the replay with replica.ErrReplayStopped before an entry. The replay can continue later.
+	isStopEntry func(timeBounds) bool
+	// observeProgress, if set, follows each read of an object.
+	observeProgress func()
+	archive         *Archive
+	base            Base
+	// nextSegmentIndex is a first index. It is 0 while the segment that follows the state must be searched.
+	nextSegmentIndex uint64
 	// current is the latest segment that had an entry to apply.
 	current *segment
+	// completion is the bound with the highest index that the state has reached.
+	completion completionBound
 }
+
+// timeBounds holds the labels of a replicationpb.LogEntry.
+type timeBounds struct {
+	minTime, maxTime time.Time
+}
+
+// completionBound says that every write that was acknowledged before instant is at or before index.
+type completionBound struct {
+	index   uint64
+	instant time.Time
+	// isEstimate marks a time of release 0.5, which is late by the delay with which its archiver received the log.
+	isEstimate bool
+}
+
+func convertLabel(unixMicroseconds int64) time.Time { return time.UnixMicro(unixMicroseconds).UTC() }
 
 // NewFollower loads base.
 func (a *Archive) NewFollower(ctx context.Context, base Base) (*Follower, error) {
@@ -49,18 +68,18 @@ func (a *Archive) NewFollower(ctx context.Context, base Base) (*Follower, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Follower{Replayer: replayer, archive: a, base: base}, nil
+	return &Follower{Replayer: replayer, archive: a, base: base, completion: completionBound{instant: base.Time, isEstimate: true}}, nil
 }
 
 // GetRevision returns the revision of the state.
 func (f *Follower) GetRevision() int64 { return f.Machine.GetStore().GetRevision() }
 
-// GetTime returns the time of the latest entry, or of the base.
+// GetTime returns an upper bound of the time of the latest entry, or of the base.
 func (f *Follower) GetTime() time.Time {
 	if f.current == nil {
 		return f.base.Time
 	}
-	return time.UnixMicro(f.current.Entries[f.Position.Index-getFirstIndex(f.current)].UnixMicroseconds).UTC()
+	return convertLabel(f.current.Entries[f.Position.Index-getFirstIndex(f.current)].UnixMicroseconds)
 }
 
 // ApplySegments applies all that the archive holds. After an *ObjectError, a *GapError or an error of the store,
@@ -70,43 +89,67 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 	if _, isDamaged := errors.AsType[*ObjectError](headErr); headErr != nil && !isDamaged {
 		return headErr
 	}
-	if headErr == nil && head.CurrentTime.After(f.latestHeadTime) {
-		f.latestHeadTime = head.CurrentTime
+	if headErr == nil {
+		f.Head = head
 	}
-	indexes, err := f.archive.listSegments(ctx, f.lastSegmentIndex)
-	if err != nil {
-		return err
+	f.reportProgress()
+	var chain iter.Seq[segmentRead]
+	if f.nextSegmentIndex == 0 {
+		chain = f.archive.readChainFrom(ctx, f.Position.Index+1, head.LastIndex)
+	} else {
+		chain = f.archive.readChain(ctx, f.nextSegmentIndex, head.LastIndex)
 	}
-	firstIndex := f.nextSegmentIndex
-	if firstIndex == 0 {
-		firstIndex = f.Position.Index + 1
-		if position := findSegment(indexes, firstIndex); position >= 0 {
-			indexes = indexes[position:]
-			firstIndex = indexes[0]
+	for read := range chain {
+		if _, isBad := errors.AsType[*ObjectError](read.err); isBad {
+			// A segment that is archived again can have other ends.
+			f.nextSegmentIndex = 0
 		}
-	}
-	for read := range f.archive.readChain(ctx, firstIndex, indexes, head.LastIndex) {
-		if read.err != nil {
-			return read.err
-		}
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(read.err, ctx.Err()); err != nil {
 			return err
 		}
 		if err := f.applySegment(read.segment); err != nil {
 			return err
 		}
-		f.lastSegmentIndex = read.firstIndex
 		f.nextSegmentIndex = read.segment.Last.Index + 1
+		f.reportProgress()
 	}
-	if headErr == nil && head.CurrentTime.After(f.Head.CurrentTime) {
-		f.Head = head
+	if headErr == nil && !head.CurrentTime.IsZero() {
+		f.recordCompletion(completionBound{head.LastIndex, head.CurrentTime, head.ContactTime.IsZero()})
 	}
 	return headErr
+}
+
+func (f *Follower) reportProgress() {
+	if f.observeProgress != nil {
+		f.observeProgress()
+	}
+}
+
+// recordCompletion takes a bound that the state has reached. Times order nothing, because a clock may have been set back.
+func (f *Follower) recordCompletion(bound completionBound) {
+	if bound.index >= f.completion.index {
+		f.completion = bound
+	}
+}
+
+// getPrecedingBound returns the bound that the entry at offset gives for its predecessor. That must be applied or in s.
+func (f *Follower) getPrecedingBound(s *segment, offset int) completionBound {
+	bound := completionBound{index: s.After.GetIndex() + uint64(offset), isEstimate: s.Entries[offset].MinUnixMicroseconds == 0}
+	switch {
+	case !bound.isEstimate:
+		bound.instant = convertLabel(s.Entries[offset].MinUnixMicroseconds)
+	case bound.index == f.Position.Index:
+		bound.instant = f.GetTime()
+	default:
+		bound.instant = convertLabel(s.Entries[offset-1].UnixMicroseconds)
+	}
+	return bound
 }
 
 func (f *Follower) applySegment(s *segment) error {
 	name := formatSegmentName(getFirstIndex(s))
 	if s.Last.Index <= f.Position.Index {
+		f.recordSegmentCompletion(s)
 		return nil
 	}
 	if isGap(s) {
@@ -116,23 +159,37 @@ func (f *Follower) applySegment(s *segment) error {
 	if previous := replicationpb.GetLastPosition(s.After, s.Entries[:appliedCount]).Decode(); previous != f.Position {
 		return newObjectError(name, "holds the position %+v, but the state is at %+v", previous, f.Position)
 	}
-	entries := s.Entries[appliedCount:]
-	stopCount := slices.IndexFunc(entries, func(entry *replicationpb.LogEntry) bool {
-		return !f.StopTime.IsZero() && entry.UnixMicroseconds > f.StopTime.UnixMicro()
-	})
-	if stopCount >= 0 {
-		entries = entries[:stopCount]
+	endOffset := int(appliedCount)
+	for ; endOffset < len(s.Entries); endOffset++ {
+		bounds := timeBounds{f.getPrecedingBound(s, endOffset).instant, convertLabel(s.Entries[endOffset].UnixMicroseconds)}
+		if f.isStopEntry != nil && f.isStopEntry(bounds) {
+			break
+		}
 	}
+	entries := s.Entries[appliedCount:endOffset]
 	if len(entries) > 0 {
 		f.current = s
 	}
 	if err := f.ApplyEntries(replicationpb.DecodeEntries(f.Position.Index, entries)); err != nil {
 		return fmt.Errorf("apply %s: %w", name, err)
 	}
-	if stopCount >= 0 {
+	if endOffset < len(s.Entries) {
+		f.recordCompletion(f.getPrecedingBound(s, endOffset))
 		return replica.ErrReplayStopped
 	}
+	f.recordSegmentCompletion(s)
 	return nil
+}
+
+// recordSegmentCompletion keeps a head's bound for the same index, which is later.
+func (f *Follower) recordSegmentCompletion(s *segment) {
+	switch {
+	case s.Last.Index <= f.completion.index:
+	case s.CompleteUnixMicroseconds != 0:
+		f.completion = completionBound{index: s.Last.Index, instant: convertLabel(s.CompleteUnixMicroseconds)}
+	case !isGap(s):
+		f.completion = completionBound{s.Last.Index, convertLabel(s.Entries[len(s.Entries)-1].UnixMicroseconds), true}
+	}
 }
 
 // followAcrossGaps replays from the first of bases to the end. A gap ends that follower, and the next base starts another.

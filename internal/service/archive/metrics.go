@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,12 +12,13 @@ import (
 )
 
 type archiverMetrics struct {
-	// currentTime is the Head.CurrentTime that a restore can reach, or the start of the process.
-	currentTime                                     atomic.Pointer[time.Time]
+	// currentTime is the boot time of the Head.CurrentTime that a restore can reach, and baseDueTime that of the next base.
+	// Each is nil while it is unknown.
+	currentTime, baseDueTime                        atomic.Pointer[time.Duration]
 	lastIndex, writtenBytes, gapCount, failureCount atomic.Uint64
 }
 
-func (a *Archiver) recordCurrentTime(currentTime time.Time) {
+func (a *Archiver) recordCurrentTime(currentTime time.Duration) {
 	if a.hasUsableBase() {
 		a.metrics.currentTime.Store(&currentTime)
 	}
@@ -25,24 +27,22 @@ func (a *Archiver) recordCurrentTime(currentTime time.Time) {
 // RegisterMetrics adds the archiver's metrics to registry.
 func (a *Archiver) RegisterMetrics(registry prometheus.Registerer) {
 	metrics := &a.metrics
-	addGauge(registry, "quorate_archive_lag_seconds", "Age of the newest state that the archive can restore.",
-		func() float64 { return getAgeSeconds(*metrics.currentTime.Load()) })
+	addGauge(registry, "quorate_archive_lag_seconds", "Age of the newest state that the archive can restore, or +Inf while that is unknown.",
+		func() float64 { return getAgeSeconds(metrics.currentTime.Load(), math.Inf(1)) })
 	addGauge(registry, "quorate_archive_base_overdue_seconds", "Time for which the next base has been due.",
-		func() float64 {
-			if base := a.newestBase.Load(); base != nil {
-				return getAgeSeconds(base.Time.Add(a.options.BaseInterval))
-			}
-			return 0
-		})
+		func() float64 { return getAgeSeconds(metrics.baseDueTime.Load(), 0) })
 	addGauge(registry, "quorate_archive_last_index", "Index of the last archived entry.",
 		func() float64 { return float64(metrics.lastIndex.Load()) })
 	addCounter(registry, "quorate_archive_written_bytes_total", "Size of the segments and bases written.", &metrics.writtenBytes)
-	addCounter(registry, "quorate_archive_gaps_total", "Gaps recorded because no replica had the next entry.", &metrics.gapCount)
+	addCounter(registry, "quorate_archive_gaps_total", "Gaps found, because no replica had the next entry or the store lost a segment.", &metrics.gapCount)
 	addCounter(registry, "quorate_archive_failures_total", "Failed attempts to read a replica or to write.", &metrics.failureCount)
 }
 
-func getAgeSeconds(instant time.Time) float64 {
-	return max(clock.ReadWallTime().Sub(instant), 0).Seconds()
+func getAgeSeconds(bootTime *time.Duration, unknownAge float64) float64 {
+	if bootTime == nil {
+		return unknownAge
+	}
+	return max(clock.ReadBootTime()-*bootTime, 0).Seconds()
 }
 
 func addGauge(registry prometheus.Registerer, name, help string, getValue func() float64) {

@@ -18,12 +18,10 @@ import (
 const (
 	// probeTimeout exceeds the round trip between two sites.
 	probeTimeout = time.Second
-	// An archive whose head has not moved for minQuietTime has no working cluster and archiver.
-	// maxQuietWait leaves time for the last segment of a cluster that has just stopped.
-	minQuietTime = 3 * segmentInterval
-	maxQuietWait = minQuietTime + 2*segmentInterval
-	// finalReadTimeout keeps a store that was lost with the cluster from delaying the promotion.
-	finalReadTimeout = 3 * time.Second
+	// lastWriteDelay leaves time for the last segment of a cluster that has just stopped.
+	lastWriteDelay = 3 * segmentInterval
+	// minFinalReadTimeout keeps a store that was lost with the cluster from delaying the promotion. It applies to each object.
+	minFinalReadTimeout = 3 * time.Second
 )
 
 // PromotionOptions lists what the operator accepts.
@@ -43,12 +41,14 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 				"if no client can reach them; two clusters would grant the same locks", strings.Join(names, ", "))
 		}
 	}
-	for deadline := clock.ReadMonotonic() + maxQuietWait; s.follower != nil; {
-		readCtx, cancel := context.WithTimeout(ctx, finalReadTimeout)
-		err := s.applySegments(readCtx)
-		cancel()
+	var growthDeadline time.Duration
+	for s.follower != nil {
+		readTime := clock.ReadBootTime()
+		err := s.readToEnd(ctx)
 		s.publishStatus(err)
-		now := clock.ReadMonotonic()
+		if growthDeadline == 0 {
+			growthDeadline = clock.ReadBootTime() + lastWriteDelay
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
@@ -56,9 +56,9 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 		case err != nil && !options.AcceptsDataLoss:
 			return nil, fmt.Errorf("the standby has not reached the end of the archive: %w; "+
 				"try again, or pass --accept-data-loss to promote the state that it has", err)
-		case options.IsForced || now-s.growthTime >= minQuietTime:
+		case options.IsForced || s.growth.isQuiet(readTime):
 			return s.follower.Machine, nil
-		case now > deadline:
+		case s.growth.changeTime > growthDeadline:
 			return nil, fmt.Errorf("the archive still grows, so cluster %x runs: stop its replicas, or pass --force "+
 				"if no client can reach them; two clusters would grant the same locks", s.follower.archive.ClusterID)
 		default:
@@ -66,6 +66,35 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 		}
 	}
 	return nil, fmt.Errorf("the standby has no state: %s", s.GetStatus().Problem)
+}
+
+// readToEnd also loads a base that is ahead of the log.
+func (s *Standby) readToEnd(ctx context.Context) error {
+	hasNewerBase, err := s.readLogToEnd(ctx)
+	if err != nil || !hasNewerBase {
+		return err
+	}
+	if err := s.loadNewerBase(ctx); err != nil {
+		return err
+	}
+	_, err = s.readLogToEnd(ctx)
+	return err
+}
+
+func (s *Standby) readLogToEnd(ctx context.Context) (hasNewerBase bool, err error) {
+	timer, ctx := clock.StartProgressTimer(ctx, max(minFinalReadTimeout, s.growth.getScaledInterval()))
+	follower := s.follower
+	follower.observeProgress = timer.RecordProgress
+	defer func() {
+		follower.observeProgress = nil
+		err = timer.FinishOperation(err)
+	}()
+	if err := s.applySegments(ctx); err != nil {
+		return false, err
+	}
+	timer.RecordProgress()
+	bases, err := follower.archive.listOwnBases(ctx)
+	return len(bases) > 0 && bases[len(bases)-1].Index > follower.Position.Index, err
 }
 
 // listAnsweringMembers needs no credentials: a member answers if it accepts a connection, as a frozen one also does.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"quorate/internal/replica"
 )
+
+// TimeTolerance bounds the writes that a restore to a time may lack: those that were acknowledged this long before it.
+const TimeTolerance = 2 * time.Second
 
 // RestorePoint selects a state by one of its fields. The zero value is the end of the archive.
 type RestorePoint struct {
@@ -22,51 +24,141 @@ func (p RestorePoint) precedesBase(base Base) bool {
 }
 
 // LoadState returns a follower at point. Its revision exceeds point.Revision only if the command or the expiry of that
-// revision also caused later ones, which are grants of locks and claims of items. A restore ends both.
+// revision also caused later ones, which are grants of locks and claims of items. A restore ends both, and such a claim
+// is no attempt.
+//
+// The state of point.Time has no write that was sent later, and its GetCompleteTime is at most TimeTolerance earlier.
 func (a *Archive) LoadState(ctx context.Context, point RestorePoint) (*Follower, error) {
 	bases, err := a.ListBases(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(bases) == 0 {
-		return nil, ErrNoBase
+	position, err := selectBase(bases, point)
+	if err != nil {
+		return nil, err
 	}
-	oldest := bases[0]
-	if bases = slices.DeleteFunc(bases, point.precedesBase); len(bases) == 0 {
-		return nil, fmt.Errorf("the archive starts later, at revision %d and %s", oldest.Revision, FormatTime(oldest.Time))
-	}
-	follower, err := a.NewFollower(ctx, bases[len(bases)-1])
+	follower, err := a.NewFollower(ctx, bases[position])
 	if err != nil || follower.GetRevision() == point.Revision {
 		return follower, err
 	}
-	follower.StopTime = point.Time
-	if point.Revision != 0 {
-		follower.ObserveStep = func(replica.Step) bool { return follower.GetRevision() < point.Revision }
+	if point.Time.IsZero() {
+		err = follower.replayToRevision(ctx, point.Revision)
+	} else if err = follower.replayToTime(ctx, point.Time); err == nil {
+		err = follower.checkLaterTimes(ctx, point.Time, bases[position+1:])
 	}
-	err = follower.ApplySegments(ctx)
-	_, isGap := errors.AsType[*GapError](err)
-	_, isObjectError := errors.AsType[*ObjectError](err)
-	switch {
-	case errors.Is(err, replica.ErrReplayStopped):
-		return follower, nil
-	case isGap || isObjectError:
-		return nil, fmt.Errorf("%w; the last state before it is --to-revision %d", err, follower.GetRevision())
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case point.Revision != 0 || point.Time.After(follower.Head.CurrentTime):
-		return nil, fmt.Errorf("the archive ends earlier, at revision %d and %s",
-			follower.GetRevision(), FormatTime(follower.GetCompleteTime()))
 	}
 	return follower, nil
 }
 
-// GetCompleteTime returns the time up to which the state has the cluster's writes, by the archiver's clock.
-func (f *Follower) GetCompleteTime() time.Time {
-	if f.Head.CurrentTime.IsZero() {
-		return f.GetTime()
+// selectBase returns the position of the last base that point does not precede.
+func selectBase(bases []Base, point RestorePoint) (int, error) {
+	if len(bases) == 0 {
+		return 0, ErrNoBase
 	}
-	return f.Head.CurrentTime
+	position := len(bases) - 1
+	for ; point.precedesBase(bases[position]); position-- {
+		if position == 0 {
+			return 0, fmt.Errorf("the archive starts later, at revision %d and %s", bases[0].Revision, FormatTime(bases[0].Time))
+		}
+	}
+	for _, earlier := range bases[:position] {
+		if !point.Time.IsZero() && earlier.Time.Sub(point.Time) > TimeTolerance {
+			return 0, newRepeatedTimeError(point.Time, earlier.Revision)
+		}
+	}
+	return position, nil
 }
+
+func newRepeatedTimeError(instant time.Time, revision int64) error {
+	return fmt.Errorf("the archive has the time %s both near or before revision %d and after it, because a clock was set back; "+
+		"use --to-revision", FormatTime(instant), revision)
+}
+
+// replayToRevision replays to the end if revision is 0.
+func (f *Follower) replayToRevision(ctx context.Context, revision int64) error {
+	if revision != 0 {
+		f.ObserveStep = func(replica.Step) bool { return f.GetRevision() < revision }
+	}
+	err := f.ApplySegments(ctx)
+	switch {
+	case errors.Is(err, replica.ErrReplayStopped):
+		return f.Machine.RefundLaterClaims(revision)
+	case err == nil && revision == 0:
+		return nil
+	}
+	return f.explainEarlyEnd(err)
+}
+
+// replayToTime applies the entries that certainly precede instant. If the next ones may precede it by more than
+// TimeTolerance, because no archiver saw them commit, it fails unless they change nothing.
+func (f *Follower) replayToTime(ctx context.Context, instant time.Time) error {
+	f.isStopEntry = func(bounds timeBounds) bool { return bounds.maxTime.After(instant) }
+	err := f.ApplySegments(ctx)
+	minTime := instant.Add(-TimeTolerance)
+	if errors.Is(err, replica.ErrReplayStopped) && f.GetCompleteTime().Before(minTime) {
+		revision, completeTime, hasCommand := f.GetRevision(), f.GetCompleteTime(), false
+		f.ObserveStep = func(step replica.Step) bool {
+			hasCommand = hasCommand || step.Kind != 0
+			return true
+		}
+		f.isStopEntry = func(bounds timeBounds) bool { return !bounds.minTime.Before(minTime) }
+		err = f.ApplySegments(ctx)
+		if hasCommand || f.GetRevision() != revision {
+			return fmt.Errorf("the archive cannot tell which writes precede %s, because it has no exact times between %s and %s: "+
+				"--to-revision %d has no later write but may lack earlier ones, and --to-revision %d may have later ones",
+				FormatTime(instant), FormatTime(completeTime), FormatTime(f.GetTime()), revision, f.GetRevision())
+		}
+	}
+	isComplete := f.completion.index != 0 && !f.GetCompleteTime().Before(instant)
+	if errors.Is(err, replica.ErrReplayStopped) || (isComplete && isArchiveEnd(err)) {
+		return nil
+	}
+	return f.explainEarlyEnd(err)
+}
+
+// isArchiveEnd reports whether err, a result of ApplySegments, means that the archive has no further usable segment.
+func isArchiveEnd(err error) bool {
+	_, isGap := errors.AsType[*GapError](err)
+	_, isObjectError := errors.AsType[*ObjectError](err)
+	return err == nil || isGap || isObjectError
+}
+
+// explainEarlyEnd returns the error of a replay that ApplySegments has ended with err before its target.
+func (f *Follower) explainEarlyEnd(err error) error {
+	switch {
+	case err == nil:
+		return fmt.Errorf("the archive ends earlier, at revision %d and %s", f.GetRevision(), FormatTime(f.GetCompleteTime()))
+	case isArchiveEnd(err):
+		return fmt.Errorf("%w; the last state before it is --to-revision %d", err, f.GetRevision())
+	}
+	return err
+}
+
+// checkLaterTimes fails if an entry between the state and the first of laterBases has a time before instant.
+func (f *Follower) checkLaterTimes(ctx context.Context, instant time.Time, laterBases []Base) error {
+	for read := range f.archive.readChainFrom(ctx, f.Position.Index+1, 0) {
+		if len(laterBases) > 0 && read.firstIndex > laterBases[0].Index {
+			break
+		}
+		if !isArchiveEnd(read.err) {
+			return read.err
+		}
+		for offset, entry := range read.segment.GetEntries() {
+			if read.firstIndex+uint64(offset) > f.Position.Index && instant.Sub(convertLabel(entry.UnixMicroseconds)) > TimeTolerance {
+				return newRepeatedTimeError(instant, f.GetRevision())
+			}
+		}
+	}
+	return nil
+}
+
+// GetCompleteTime returns a time such that the state has every write that was acknowledged before it.
+func (f *Follower) GetCompleteTime() time.Time { return f.completion.instant }
+
+// HasEstimatedTime reports whether GetCompleteTime can be late, because it is the time at which an archiver received data.
+func (f *Follower) HasEstimatedTime() bool { return f.completion.isEstimate }
 
 // FormatTime returns the form in which commands print and accept the times of an archive.
 func FormatTime(instant time.Time) string {

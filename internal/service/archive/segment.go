@@ -2,13 +2,17 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
@@ -97,22 +101,43 @@ func (a *Archive) readSegment(ctx context.Context, firstIndex uint64) (*segment,
 	return s, nil
 }
 
-// listSegments returns the first indexes above afterIndex, in ascending order. Files with other names are no segments.
-func (a *Archive) listSegments(ctx context.Context, afterIndex uint64) (indexes []uint64, _ error) {
-	names, err := a.listObjects(ctx, segmentDirectory, fmt.Sprintf(segmentNameFormat, afterIndex))
-	for _, name := range names {
-		var index uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &index); err == nil && name == fmt.Sprintf(segmentNameFormat, index) {
-			indexes = append(indexes, index)
+// indexSequence yields first indexes of segments in ascending order. An error of the store is its last element.
+type indexSequence = iter.Seq2[uint64, error]
+
+// visitSegments yields the first indexes above afterIndex. Files with other names are no segments.
+func (a *Archive) visitSegments(ctx context.Context, afterIndex uint64) indexSequence {
+	return func(yield func(uint64, error) bool) {
+		for name, err := range a.store.VisitObjects(ctx, segmentDirectory, fmt.Sprintf(segmentNameFormat, afterIndex)) {
+			if err != nil {
+				yield(0, err)
+				return
+			}
+			digits, _, _ := strings.Cut(name, ".")
+			index, err := strconv.ParseUint(digits, 10, 64)
+			if err == nil && name == fmt.Sprintf(segmentNameFormat, index) && !yield(index, nil) {
+				return
+			}
 		}
 	}
-	return indexes, err
 }
 
-// findSegment returns the position in indexes of the last segment that starts at or before index, or -1.
-func findSegment(indexes []uint64, index uint64) int {
-	position, _ := slices.BinarySearch(indexes, index+1)
-	return position - 1
+// findSegmentStart returns the first index of the last segment that starts at or before index, or 0.
+// A store lists only forward, so it starts ever further back. Its cost does not depend on the length of the log.
+func (a *Archive) findSegmentStart(ctx context.Context, index uint64) (firstIndex uint64, _ error) {
+	for distance := uint64(64); ; distance *= 8 {
+		for listedIndex, err := range a.visitSegments(ctx, index-min(distance, index)) {
+			if err != nil {
+				return 0, err
+			}
+			if listedIndex > index {
+				break
+			}
+			firstIndex = listedIndex
+		}
+		if firstIndex != 0 || distance >= index || distance > math.MaxUint64/8 {
+			return firstIndex, nil
+		}
+	}
 }
 
 // segmentRead is the result of readSegment for firstIndex.
@@ -122,32 +147,50 @@ type segmentRead struct {
 	err        error
 }
 
-// readSegments yields the result for each of indexes in order, and reads ahead.
-func (a *Archive) readSegments(ctx context.Context, indexes []uint64) iter.Seq[segmentRead] {
+// readSegments yields the result for each of indexes in order, and reads ahead. A failed listing has the firstIndex 0.
+func (a *Archive) readSegments(ctx context.Context, indexes indexSequence) iter.Seq[segmentRead] {
 	return func(yield func(segmentRead) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var pending []chan segmentRead
-		for len(pending) > 0 || len(indexes) > 0 {
-			for ; len(indexes) > 0 && len(pending) < readAheadCount; indexes = indexes[1:] {
-				result := make(chan segmentRead, 1)
-				pending = append(pending, result)
-				go func(firstIndex uint64) {
-					s, err := a.readSegment(ctx, firstIndex)
-					result <- segmentRead{firstIndex, s, err}
-				}(indexes[0])
+		for firstIndex, err := range indexes {
+			result := make(chan segmentRead, 1)
+			pending = append(pending, result)
+			if err != nil {
+				result <- segmentRead{err: err}
+				break
 			}
-			if !yield(<-pending[0]) {
+			go func() {
+				s, err := a.readSegment(ctx, firstIndex)
+				result <- segmentRead{firstIndex, s, err}
+			}()
+			if len(pending) == readAheadCount {
+				if !yield(<-pending[0]) {
+					return
+				}
+				pending = pending[1:]
+			}
+		}
+		for _, result := range pending {
+			if !yield(<-result) {
 				return
 			}
-			pending = pending[1:]
 		}
 	}
 }
 
-// readChain yields the segments from firstIndex to the last of listedIndexes, and at least up to minLastIndex.
+// readChainFrom is readChain from the segment that holds the entry at index.
+func (a *Archive) readChainFrom(ctx context.Context, index, minLastIndex uint64) iter.Seq[segmentRead] {
+	firstIndex, err := a.findSegmentStart(ctx, index)
+	if err != nil {
+		return slices.Values([]segmentRead{{err: err}})
+	}
+	return a.readChain(ctx, cmp.Or(firstIndex, index), minLastIndex)
+}
+
+// readChain yields the segments from firstIndex to the last listed one, and at least up to minLastIndex.
 // A segment that is missing or does not continue its predecessor has an error. The next listed one follows an error.
-func (a *Archive) readChain(ctx context.Context, firstIndex uint64, listedIndexes []uint64, minLastIndex uint64) iter.Seq[segmentRead] {
+func (a *Archive) readChain(ctx context.Context, firstIndex, minLastIndex uint64) iter.Seq[segmentRead] {
 	return func(yield func(segmentRead) bool) {
 		// nextIndex is 0 after an error, which hides where the next segment starts.
 		nextIndex := firstIndex
@@ -175,7 +218,11 @@ func (a *Archive) readChain(ctx context.Context, firstIndex uint64, listedIndexe
 			}
 			return true
 		}
-		for read := range a.readSegments(ctx, listedIndexes) {
+		for read := range a.readSegments(ctx, a.visitSegments(ctx, firstIndex-1)) {
+			if read.firstIndex == 0 {
+				yield(read)
+				return
+			}
 			if !yieldUnlisted(read.firstIndex-1) || !yieldRead(read) {
 				return
 			}

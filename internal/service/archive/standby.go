@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,16 +26,28 @@ type StandbyStatus struct {
 	Revision  int64  `json:"revision"`
 	// CompleteTime is that of Follower.GetCompleteTime.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
+	// HasEstimatedTime is that of the Follower.
+	HasEstimatedTime bool `json:"complete_time_is_estimate,omitempty"`
 	// Problem says why the standby is not at the end of the archive, or is empty.
 	Problem string `json:"problem,omitempty"`
+	// completeBootTime is the latest clock.ReadBootTime that CompleteTime can stand for, whatever the wall clocks show.
+	completeBootTime time.Duration
+}
+
+// computeLagSeconds takes the higher of two ages, because the clocks of the two sites may differ.
+func (s StandbyStatus) computeLagSeconds(wallTime time.Time, bootTime time.Duration) float64 {
+	wallAge := wallTime.Sub(s.CompleteTime)
+	if s.ClusterID == 0 || wallAge < -maxClockDifference {
+		return math.Inf(1)
+	}
+	return max(wallAge, bootTime-s.completeBootTime).Seconds()
 }
 
 // Standby keeps the newest state of an archive in memory. Any goroutine may call GetStatus, and only one at a time the other methods.
 type Standby struct {
-	store     objectstore.Store
-	logger    *slog.Logger
-	startTime time.Time
-	status    atomic.Pointer[StandbyStatus]
+	store  objectstore.Store
+	logger *slog.Logger
+	status atomic.Pointer[StandbyStatus]
 	// follower is nil until a base is loaded, and after its replay has failed.
 	follower *Follower
 	// isBlocked means that the follower needs a newer base, because of a gap or a bad object.
@@ -42,14 +55,13 @@ type Standby struct {
 	// minBaseIndex excludes the bases that a follower has passed, and badBases those that are damaged or foreign.
 	minBaseIndex uint64
 	badBases     map[Base]bool
-	// growthTime is the monotonic time at which the standby last found a newer head.
-	growthTime time.Duration
-	logLimiter rate.Sometimes
+	growth       growthHistory
+	logLimiter   rate.Sometimes
 }
 
 // NewStandby returns a Standby without state.
 func NewStandby(store objectstore.Store, logger *slog.Logger) *Standby {
-	s := &Standby{store: store, logger: logger, startTime: clock.ReadWallTime(), badBases: map[Base]bool{}}
+	s := &Standby{store: store, logger: logger, badBases: map[Base]bool{}}
 	s.logLimiter.Interval = failureLogInterval
 	s.status.Store(&StandbyStatus{Problem: "the standby is loading a base"})
 	return s
@@ -114,11 +126,8 @@ func (s *Standby) loadNewerBase(ctx context.Context) error {
 }
 
 func (s *Standby) applySegments(ctx context.Context) error {
-	previousHeadTime := s.follower.latestHeadTime
 	err := s.follower.ApplySegments(ctx)
-	if s.follower.latestHeadTime.After(previousHeadTime) {
-		s.growthTime = clock.ReadMonotonic()
-	}
+	s.growth.recordRead(s.follower.Head, s.follower.Position.Index, clock.ReadBootTime())
 	_, isGap := errors.AsType[*GapError](err)
 	_, isBad := errors.AsType[*ObjectError](err)
 	s.isBlocked = isGap || isBad
@@ -136,6 +145,13 @@ func (s *Standby) publishStatus(problem error) {
 		status.ClusterID = s.follower.archive.ClusterID
 		status.Revision = s.follower.GetRevision()
 		status.CompleteTime = s.follower.GetCompleteTime()
+		status.HasEstimatedTime = s.follower.HasEstimatedTime()
+		status.completeBootTime = clock.ReadBootTime()
+		if previous := s.status.Load(); previous.CompleteTime.Equal(status.CompleteTime) {
+			status.completeBootTime = previous.completeBootTime
+		} else if contactTime := s.follower.Head.ContactTime; contactTime.After(status.CompleteTime) {
+			status.completeBootTime -= contactTime.Sub(status.CompleteTime)
+		}
 	}
 	if problem != nil {
 		status.Problem = problem.Error()
@@ -145,13 +161,8 @@ func (s *Standby) publishStatus(problem error) {
 
 // RegisterMetrics adds the standby's metrics to registry.
 func (s *Standby) RegisterMetrics(registry prometheus.Registerer) {
-	addGauge(registry, "quorate_standby_lag_seconds", "Age of the standby's state, or of the process while it has none.",
-		func() float64 {
-			if status := s.GetStatus(); status.ClusterID != 0 {
-				return getAgeSeconds(status.CompleteTime)
-			}
-			return getAgeSeconds(s.startTime)
-		})
+	addGauge(registry, "quorate_standby_lag_seconds", "Age of the standby's state, or +Inf while that is unknown.",
+		func() float64 { return s.GetStatus().computeLagSeconds(clock.ReadWallTime(), clock.ReadBootTime()) })
 	addGauge(registry, "quorate_standby_revision", "Revision of the standby's state.",
 		func() float64 { return float64(s.GetStatus().Revision) })
 }

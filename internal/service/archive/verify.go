@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Interval is a range of revisions and times of which each can be restored.
+// Interval is a range of revisions of which each can be restored. So can its times, except those at which no archiver reached the cluster.
 type Interval struct {
 	FirstRevision int64     `json:"first_revision"`
 	LastRevision  int64     `json:"last_revision"`
@@ -98,17 +98,8 @@ func (a *Archive) verifyObjects(ctx context.Context, bases []Base, report *Repor
 	if err := recordProblem(err, math.MaxUint64); err != nil {
 		return err
 	}
-	indexes, err := a.listSegments(ctx, 0)
-	if err != nil {
-		return err
-	}
 	// Earlier segments lead to no state, and await their removal.
-	firstIndex := bases[0].Index + 1
-	if position := findSegment(indexes, firstIndex); position >= 0 {
-		indexes = indexes[position:]
-		firstIndex = indexes[0]
-	}
-	for read := range a.readChain(ctx, firstIndex, indexes, head.LastIndex) {
+	for read := range a.readChainFrom(ctx, bases[0].Index+1, head.LastIndex) {
 		report.SegmentCount++
 		if err := recordProblem(read.err, read.firstIndex); err != nil {
 			return err

@@ -90,10 +90,12 @@ type LogEntry struct {
 	LogTimeNanoseconds int64                  `protobuf:"varint,2,opt,name=log_time_nanoseconds,json=logTimeNanoseconds,proto3" json:"log_time_nanoseconds,omitempty"`
 	Type               uint32                 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
 	Data               []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	// The archiver's estimate of the wall time of the entry. It never affects how the entry applies.
-	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The archiver's bounds of the wall time, which never affect how the entry applies. Its commands were sent before
+	// unix_microseconds. Neither it nor a later entry was acknowledged before min_unix_microseconds, which release 0.5 omits.
+	UnixMicroseconds    int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	MinUnixMicroseconds int64 `protobuf:"varint,6,opt,name=min_unix_microseconds,json=minUnixMicroseconds,proto3" json:"min_unix_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -161,13 +163,23 @@ func (x *LogEntry) GetUnixMicroseconds() int64 {
 	return 0
 }
 
+func (x *LogEntry) GetMinUnixMicroseconds() int64 {
+	if x != nil {
+		return x.MinUnixMicroseconds
+	}
+	return 0
+}
+
 type FollowLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The follower's last entry. Without it, the stream starts at the end of the log.
 	After *LogPosition `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Start at the end of the log instead of failing with OUT_OF_RANGE.
-	AcceptsGap    bool `protobuf:"varint,3,opt,name=accepts_gap,json=acceptsGap,proto3" json:"accepts_gap,omitempty"`
+	AcceptsGap bool `protobuf:"varint,3,opt,name=accepts_gap,json=acceptsGap,proto3" json:"accepts_gap,omitempty"`
+	// Send one batch without entries, whose `after` has only the applied index after a read barrier.
+	// Release 0.5 ignores this field, but its first batch has that index too if the request lacks `after`.
+	IsProbe       bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +235,13 @@ func (x *FollowLogRequest) GetAcceptsGap() bool {
 	return false
 }
 
+func (x *FollowLogRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type LogBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -236,8 +255,10 @@ type LogBatch struct {
 	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// The time since the start of that barrier.
 	BarrierAgeNanoseconds int64 `protobuf:"varint,6,opt,name=barrier_age_nanoseconds,json=barrierAgeNanoseconds,proto3" json:"barrier_age_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The replica's wall time, only in the response to a probe.
+	UnixMicroseconds int64 `protobuf:"varint,7,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
@@ -308,6 +329,13 @@ func (x *LogBatch) GetIsCurrent() bool {
 func (x *LogBatch) GetBarrierAgeNanoseconds() int64 {
 	if x != nil {
 		return x.BarrierAgeNanoseconds
+	}
+	return 0
+}
+
+func (x *LogBatch) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
 	}
 	return 0
 }
@@ -433,9 +461,11 @@ type Segment struct {
 	Last      *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Entries   []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The end of the latest gap. Only a base at or above it leads to this segment.
-	MinBaseIndex  uint64 `protobuf:"varint,5,opt,name=min_base_index,json=minBaseIndex,proto3" json:"min_base_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinBaseIndex uint64 `protobuf:"varint,5,opt,name=min_base_index,json=minBaseIndex,proto3" json:"min_base_index,omitempty"`
+	// Every write that was acknowledged before this wall time is at or before `last`. Release 0.5 omits it.
+	CompleteUnixMicroseconds int64 `protobuf:"varint,6,opt,name=complete_unix_microseconds,json=completeUnixMicroseconds,proto3" json:"complete_unix_microseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -503,6 +533,13 @@ func (x *Segment) GetMinBaseIndex() uint64 {
 	return 0
 }
 
+func (x *Segment) GetCompleteUnixMicroseconds() int64 {
+	if x != nil {
+		return x.CompleteUnixMicroseconds
+	}
+	return 0
+}
+
 var File_internal_wire_replicationpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
@@ -512,19 +549,21 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
-	"\x14log_time_nanoseconds\x18\x03 \x01(\x03R\x12logTimeNanoseconds\"\xa5\x01\n" +
+	"\x14log_time_nanoseconds\x18\x03 \x01(\x03R\x12logTimeNanoseconds\"\xd9\x01\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x14log_time_nanoseconds\x18\x02 \x01(\x03R\x12logTimeNanoseconds\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12+\n" +
-	"\x11unix_microseconds\x18\x05 \x01(\x03R\x10unixMicroseconds\"\x81\x01\n" +
+	"\x11unix_microseconds\x18\x05 \x01(\x03R\x10unixMicroseconds\x122\n" +
+	"\x15min_unix_microseconds\x18\x06 \x01(\x03R\x13minUnixMicroseconds\"\x9c\x01\n" +
 	"\x10FollowLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05after\x18\x02 \x01(\v2\x17.quorate.v1.LogPositionR\x05after\x12\x1f\n" +
 	"\vaccepts_gap\x18\x03 \x01(\bR\n" +
-	"acceptsGap\"\xa0\x02\n" +
+	"acceptsGap\x12\x19\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\"\xcd\x02\n" +
 	"\bLogBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -533,7 +572,8 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\x1capplied_log_time_nanoseconds\x18\x04 \x01(\x03R\x19appliedLogTimeNanoseconds\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x05 \x01(\bR\tisCurrent\x126\n" +
-	"\x17barrier_age_nanoseconds\x18\x06 \x01(\x03R\x15barrierAgeNanoseconds\"0\n" +
+	"\x17barrier_age_nanoseconds\x18\x06 \x01(\x03R\x15barrierAgeNanoseconds\x12+\n" +
+	"\x11unix_microseconds\x18\a \x01(\x03R\x10unixMicroseconds\"0\n" +
 	"\x0fReadBaseRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"y\n" +
@@ -541,14 +581,15 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x04 \x01(\x03R\x0eremainingBytes\"\xda\x01\n" +
+	"\x0fremaining_bytes\x18\x04 \x01(\x03R\x0eremainingBytes\"\x98\x02\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05after\x18\x02 \x01(\v2\x17.quorate.v1.LogPositionR\x05after\x12+\n" +
 	"\x04last\x18\x03 \x01(\v2\x17.quorate.v1.LogPositionR\x04last\x12.\n" +
 	"\aentries\x18\x04 \x03(\v2\x14.quorate.v1.LogEntryR\aentries\x12$\n" +
-	"\x0emin_base_index\x18\x05 \x01(\x04R\fminBaseIndex2\x91\x01\n" +
+	"\x0emin_base_index\x18\x05 \x01(\x04R\fminBaseIndex\x12<\n" +
+	"\x1acomplete_unix_microseconds\x18\x06 \x01(\x03R\x18completeUnixMicroseconds2\x91\x01\n" +
 	"\vReplication\x12A\n" +
 	"\tFollowLog\x12\x1c.quorate.v1.FollowLogRequest\x1a\x14.quorate.v1.LogBatch0\x01\x12?\n" +
 	"\bReadBase\x12\x1b.quorate.v1.ReadBaseRequest\x1a\x14.quorate.v1.BasePart0\x01B%Z#quorate/internal/wire/replicationpbb\x06proto3"
