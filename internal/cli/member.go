@@ -3,12 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/transport/netaddr"
@@ -47,12 +50,12 @@ func newMemberCommand() *cobra.Command {
 			if err != nil || isLearnerOnly {
 				return err
 			}
-			return admin.promoteWhenReady(ctx, added)
+			return admin.promoteWhenReady(ctx, added, nil)
 		}).Flags().BoolVar(&isLearnerOnly, "learner", false, learnerUsage)
 
 	addSubcommand("promote MEMBER", "Wait until a learner has caught up, and make it a voter",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
-			return admin.promoteWhenReady(ctx, member)
+			return admin.promoteWhenReady(ctx, member, nil)
 		}))
 	var isForced bool
 	addSubcommand("remove MEMBER", "Remove a member, unless that would lose the quorum",
@@ -63,7 +66,7 @@ func newMemberCommand() *cobra.Command {
 				}
 			}
 			return admin.removeMember(ctx, member)
-		})).Flags().BoolVar(&isForced, "force", false, "allow a removal that leaves one replica, which cannot grow again")
+		})).Flags().BoolVar(&isForced, "force", false, "allow a removal that leaves one voter; a single replica cannot grow again")
 	addSubcommand("move-leader MEMBER", "Hand leadership to a voter",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
 			return admin.moveLeader(ctx, member.ID)
@@ -92,6 +95,10 @@ func checkRemainingMembers(ctx context.Context, admin *memberAdmin, removed *pb.
 	if err == nil && len(members) == 2 {
 		return fmt.Errorf("removing %s would leave one replica, which can grow again only by a backup and a restore: "+
 			"add a member first, run `quorate member replace`, or pass --force", describeMember(removed))
+	}
+	if countVoters(members) == 2 && !removed.IsLearner {
+		return fmt.Errorf("removing %s would leave one voter, so a write would be acknowledged by one disk: "+
+			"promote a learner first, or pass --force", describeMember(removed))
 	}
 	return err
 }
@@ -131,18 +138,44 @@ func replaceMember(ctx context.Context, admin *memberAdmin, reference, address s
 	if isAddedForName(old, reference) {
 		name = reference
 	}
+	initialMembers, err := admin.listMembers(ctx)
+	if err != nil {
+		return err
+	}
 	added, err := admin.addLearner(ctx, name, address, old.ID)
 	if err == nil && !old.IsLearner {
-		err = admin.promoteWhenReady(ctx, added)
+		err = admin.promoteWhenReady(ctx, added, func() error { return checkNotReplaced(ctx, admin, old, added, countVoters(initialMembers)) })
 	}
 	if err == nil {
 		err = admin.removeMember(ctx, old)
+		// Another command or the leader has removed it meanwhile.
+		if errors.Is(err, rpctypes.ErrMemberNotFound) {
+			err = nil
+		}
 	}
 	// The replacement of a learner need not have started.
 	if err == nil && !old.IsLearner {
 		admin.waitForName(ctx, added.ID)
 	}
 	return err
+}
+
+// checkNotReplaced fails if old is gone and the cluster has regained initialVoterCount voters without added.
+func checkNotReplaced(ctx context.Context, admin *memberAdmin, old, added *pb.Member, initialVoterCount int) error {
+	members, err := admin.listMembers(ctx)
+	if err != nil || slices.ContainsFunc(members, func(member *pb.Member) bool { return member.ID == old.ID }) {
+		return err
+	}
+	isStillLearner := slices.ContainsFunc(members, func(member *pb.Member) bool { return member.ID == added.ID && member.IsLearner })
+	if isStillLearner && countVoters(members) >= initialVoterCount {
+		return fmt.Errorf("a spare or another command has replaced %s meanwhile, so the new member stays a learner: "+
+			"start it with --spare, or run `quorate member remove %s`", describeMember(old), formatID(added.ID))
+	}
+	return nil
+}
+
+func countVoters(members []*pb.Member) int {
+	return len(slices.DeleteFunc(slices.Clone(members), (*pb.Member).GetIsLearner))
 }
 
 func runMemberAction(command *cobra.Command, options *connectionOptions, action memberAction, arguments []string) error {

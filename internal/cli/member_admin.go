@@ -171,10 +171,16 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 	return added, nil
 }
 
-// promoteWhenReady retries until the learner has caught up, or ctx ends.
-func (a *memberAdmin) promoteWhenReady(ctx context.Context, member *pb.Member) error {
+// promoteWhenReady retries until the learner has caught up, or ctx ends. checkNeed, if not nil, precedes each attempt.
+func (a *memberAdmin) promoteWhenReady(ctx context.Context, member *pb.Member, checkNeed func() error) error {
 	for attempt := 0; ; attempt++ {
-		_, err := callWithTimeout(ctx, a.options, a.client.MemberPromote, member.ID)
+		var err error
+		if checkNeed != nil {
+			err = checkNeed()
+		}
+		if err == nil {
+			_, err = callWithTimeout(ctx, a.options, a.client.MemberPromote, member.ID)
+		}
 		if err == nil || errors.Is(err, rpctypes.ErrMemberNotLearner) {
 			fmt.Fprintf(a.progress, "%s is a voter\n", describeMember(member))
 			return nil

@@ -50,7 +50,9 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	backend.Admin.RegisterMaintenance(router)
 	backend.Admin.RegisterTasks(router, s.progress.DescribeTasks, s.transport.FetchTasks)
 	backend.Admin.RegisterVersion(router, s.transport, s.listCertificates)
-	backend.Admin.RegisterCluster(router, admin.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
+	backend.Admin.RegisterCluster(router, admin.ClusterOptions{
+		HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled(), FindClientAddress: s.transport.FindClientAddress,
+	})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.Access.IssueRootToken)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.Access.GetUserName)

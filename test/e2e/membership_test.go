@@ -239,3 +239,10 @@ func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
 	requireError(t, err, "too few healthy voters")
 	putValue(t, client, "key", "after")
 }
+
+func TestRemovalThatLeavesOneVoterNeedsForce(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 2})
+	requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", "unused", c.Replicas[0].Host+":1")
+	requireFailure(t, "would leave one voter", c.RunQuorate, "member", "remove", "n2")
+}

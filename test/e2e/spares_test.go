@@ -77,3 +77,23 @@ func TestSpareDelayBelowMinimumIsRefused(t *testing.T) {
 	requireFailure(t, "--spare-delay is 1s, expected at least 3s", cluster.RunQuorate,
 		"serve", "--name", "s1", "--data-dir", t.TempDir(), "--spare", "--spare-delay", "1s")
 }
+
+func TestReplaceStopsOnceSpareHasReplacedMember(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	dead, spare := c.Replicas[1], c.AddReplica("s1")
+	spare.Arguments = append(spare.Arguments, "--spare", "--spare-delay", "3s")
+	requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", spare.Name, spare.PeerAddress)
+	survivors := c.ListReplicasExcept(dead)
+	replacement := c.AddReplica(dead.Name)
+	command := cluster.NewProcess(t, "replace", append(
+		[]string{"member", "replace", dead.Name, replacement.PeerAddress}, c.BuildClientFlags(survivors[0].ClientAddress)...)...)
+	command.Start()
+	command.WaitForLog("has caught up")
+	dead.Kill()
+	spare.Start()
+	command.WaitForLog("the new member stays a learner")
+	if exitCode := command.WaitForExit(); exitCode == 0 {
+		t.Error("member replace exited with 0, expected a failure")
+	}
+}

@@ -27,6 +27,8 @@ import (
 type ClusterOptions struct {
 	HasClientTLS bool
 	HasPeerTLS   bool
+	// FindClientAddress, if set, returns the client address of this replica or a connected peer, or "".
+	FindClientAddress func(raft.MemberID) string
 }
 
 // RegisterCluster adds etcd's Cluster service to router.
@@ -105,6 +107,10 @@ func formatURLs(address string, hasTLS bool) []string {
 }
 
 func (s *clusterService) convertMember(member raft.Member) *pb.Member {
+	// A restored member has a name before it publishes its address. etcd's clients take it for started, and would be left without an endpoint.
+	if member.Name != "" && member.ClientAddress == "" && s.options.FindClientAddress != nil {
+		member.ClientAddress = s.options.FindClientAddress(member.ID)
+	}
 	converted := &pb.Member{
 		ID:         uint64(member.ID),
 		Name:       member.Name,

@@ -69,16 +69,29 @@ func (d *Discovery) adoptIdentity(o *observations) (raft.Identity, error) {
 // omitOtherClusters keeps only the clusters that match the flags, if there is one: they answer at a seed under that seed's name, and have
 // a member with this replica's name and address. The address of a seed that was removed long ago may belong to another cluster by now.
 // The address alone would also match a cluster that this machine has left, while the intended one has not added it yet.
+// Without such a cluster, it omits those that neither answer under a seed's name nor have a member at this replica's address.
 func (o *observations) omitOtherClusters(options *Options) {
-	matchesFlags := map[uint64]bool{}
+	matchesFlags, isRelated := map[uint64]bool{}, map[uint64]bool{}
+	findOwnMember := func(remote hello) (raft.Member, bool) {
+		return findMemberAt(slices.Concat(remote.Log.Membership, remote.Membership), options.PeerAddress)
+	}
 	for _, seed := range options.Seeds {
 		remote := o.responses[seed.PeerAddress]
-		own, isMember := findMemberAt(slices.Concat(remote.Log.Membership, remote.Membership), options.PeerAddress)
+		if remote.ClusterID == 0 || remote.Name != seed.Name {
+			continue
+		}
+		isRelated[remote.ClusterID] = true
 		// An added member has no name until it has joined.
-		if remote.ClusterID != 0 && remote.Name == seed.Name && isMember && (own.Name == options.Name || own.Name == "") {
+		if own, isMember := findOwnMember(remote); isMember && (own.Name == options.Name || own.Name == "") {
 			matchesFlags[remote.ClusterID] = true
 		}
 	}
+	for _, remote := range o.listMembers() {
+		if _, isMember := findOwnMember(remote); isMember {
+			isRelated[remote.ClusterID] = true
+		}
+	}
+	o.keepClusters(isRelated)
 	o.keepClusters(matchesFlags)
 }
 

@@ -45,3 +45,15 @@ func TestAddedMemberWithoutNameIgnoresOtherCluster(t *testing.T) {
 		t.Errorf("member ID is %d with error %v, expected 2", identity.MemberID, err)
 	}
 }
+
+// Both other seeds were replaced, and one of their addresses belongs to an unrelated cluster.
+func TestUnrelatedClusterAtFormerSeedIsIgnored(t *testing.T) {
+	own := buildScriptedHello(1, "n4", 5, "n3", "n4", "n5")
+	own.IsConfirmed = true
+	peers := scriptedPeers{"n1:1": buildScriptedHello(2, "staging", 5, "staging"), "n4:1": own}
+	d := peers.newDiscovery("n3", "n1=n1:1,n2=n2:1,n3=n3:1")
+	d.RecordCaller(own)
+	if identity, err := d.RunRound(); err != nil || identity.ClusterID != 1 {
+		t.Fatalf("discovery gave %+v, %v; expected cluster 1", identity, err)
+	}
+}

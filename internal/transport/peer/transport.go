@@ -209,6 +209,19 @@ func (t *Transport) IsConnected(id raft.MemberID) bool {
 	return t.findActiveConnection(id) != nil
 }
 
+// FindClientAddress returns the client address of this replica or of a connected member, and otherwise "".
+func (t *Transport) FindClientAddress(id raft.MemberID) string {
+	if c := t.findActiveConnection(id); c != nil {
+		return c.remote.ClientAddress
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if id == t.identity.MemberID {
+		return t.options.ClientAddress
+	}
+	return ""
+}
+
 // SetMembership sets the members to dial. It never blocks.
 func (t *Transport) SetMembership(membership raft.Membership) {
 	t.mutex.Lock()
