@@ -16,8 +16,9 @@ const (
 	clockSettlingTime = 30 * time.Second
 	// maxReadingAge ends the vote of a replica that no longer answers.
 	maxReadingAge = time.Minute
-	// firstVoteTimeout bounds the wait for the replicas' clocks before the first label.
-	firstVoteTimeout = 500 * time.Millisecond
+	// The first label waits up to firstReadingTimeout for any replica's clock, and up to lastReadingTimeout for all.
+	firstReadingTimeout = 10 * time.Second
+	lastReadingTimeout  = 500 * time.Millisecond
 )
 
 // labelClock converts the boot times that an archiver measures to the wall times that it writes. An offset is a wall
@@ -39,7 +40,7 @@ type labelClock struct {
 	isOutvoted bool
 }
 
-// clockReading has the offset 0 if the replica has answered without a usable time.
+// clockReading has the offset 0 if the replica reports no time, as release 0.5 does.
 type clockReading struct {
 	offset, bootTime time.Duration
 }
@@ -52,24 +53,28 @@ func newLabelClock(readWallTime func() time.Time, archivedTime time.Time, logger
 func (c *labelClock) recordReplicaTime(endpoint string, unixMicroseconds int64, sample barrierSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	reading := c.readings[endpoint]
-	if roundTrip := sample.endTime - sample.startTime; unixMicroseconds != 0 && roundTrip <= maxClockDifference {
-		reading.offset = time.Duration(unixMicroseconds)*time.Microsecond - (sample.startTime + roundTrip/2)
-		reading.bootTime = sample.endTime
+	switch roundTrip := sample.endTime - sample.startTime; {
+	case unixMicroseconds == 0:
+		c.readings[endpoint] = clockReading{}
+	case roundTrip <= maxClockDifference:
+		offset := time.Duration(unixMicroseconds)*time.Microsecond - (sample.startTime + roundTrip/2)
+		c.readings[endpoint] = clockReading{offset: offset, bootTime: sample.endTime}
 	}
-	c.readings[endpoint] = reading
 }
 
-// waitForReplicas delays the first vote until replicaCount replicas have answered, or for firstVoteTimeout.
+// waitForReplicas delays the first vote until replicaCount replicas have answered, or until a timeout.
 func (c *labelClock) waitForReplicas(ctx context.Context, replicaCount int) {
-	ctx, cancel := context.WithTimeout(ctx, firstVoteTimeout)
-	defer cancel()
+	startTime := clock.ReadMonotonic()
 	isWaiting := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return c.offset == 0 && len(c.readings) < replicaCount
+		timeout := lastReadingTimeout
+		if len(c.readings) == 0 {
+			timeout = firstReadingTimeout
+		}
+		return c.offset == 0 && len(c.readings) < replicaCount && clock.ReadMonotonic()-startTime < timeout
 	}
-	for isWaiting() && clock.SleepUnlessDone(ctx, firstVoteTimeout/100) {
+	for isWaiting() && clock.SleepUnlessDone(ctx, 5*time.Millisecond) {
 	}
 }
 
