@@ -49,6 +49,17 @@ func (d *diskState) checkDataLoss(dataDirectory string, earlier raft.DataLoss, w
 	return fmt.Errorf("data directory %s %w: %w", dataDirectory, ErrDataLoss, cause)
 }
 
+// saveRemoval records that the cluster commits without this member from now on, so that a restore knows the disk to be old.
+func saveRemoval(config *Config) error {
+	record, err := loadCommitBound(config)
+	if err != nil {
+		return err
+	}
+	record = record.selectCluster(config.ClusterID)
+	record.DataLoss.Reason = ErrRemoved.Error()
+	return saveCommitBound(config, record)
+}
+
 // findMembership returns the latest membership of the snapshot and the log, or nil.
 func (d *diskState) findMembership() raft.Membership {
 	for index := range slices.Backward(d.recovered.Entries) {

@@ -85,6 +85,9 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 	stages.Wait()
 	r.isAvailable.Store(false)
 	closeErr := r.Close()
+	if errors.Is(context.Cause(r.lifetime), ErrRemoved) {
+		return errors.Join(ErrRemoved, saveRemoval(&r.config))
+	}
 	if cause := context.Cause(r.lifetime); !errors.Is(cause, ErrStopped) {
 		return cause
 	}

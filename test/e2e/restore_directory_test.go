@@ -41,3 +41,14 @@ func TestRestoreNeedsNoWriteAccessToParentDirectory(t *testing.T) {
 	c.StartAll()
 	requireValue(t, target.NewClient(), "key", "saved")
 }
+
+func TestRestoreRefusesDirectoryOfRemovedMember(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	removed := c.Replicas[2]
+	requireOutput(t, "", cluster.RunQuorate, append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(c.Replicas[0].ClientAddress)...)...)
+	requireNoRestartExit(t, removed)
+	arguments := []string{"snapshot", "restore", removed.DataDirectory, "--data-dir", filepath.Join(t.TempDir(), "data")}
+	requireFailure(t, "removed from the cluster", cluster.RunQuorate, arguments...)
+	requireOutput(t, "revision", cluster.RunQuorate, append(arguments, "--accept-data-loss")...)
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 )
 
 func TestOnlySeedsClusterOfThisMemberOutweighsAnother(t *testing.T) {
@@ -55,5 +56,19 @@ func TestUnrelatedClusterAtFormerSeedIsIgnored(t *testing.T) {
 	d.RecordCaller(own)
 	if identity, err := d.RunRound(); err != nil || identity.ClusterID != 1 {
 		t.Fatalf("discovery gave %+v, %v; expected cluster 1", identity, err)
+	}
+}
+
+func TestMemberNoticesThatPeerHasJoinedOtherCluster(t *testing.T) {
+	nodes, membership := newNodes(t, 3)
+	nodes[0].startMember(t, testClusterID, membership)
+	nodes[1].startMember(t, testClusterID, membership)
+	nodes[2].openEmpty(t, membership)
+	if nodes[0].HasMemberInOtherCluster() {
+		t.Fatal("an own member or an empty replica counts as a member of another cluster")
+	}
+	testutil.RequireNoError(t, nodes[2].saveIdentity(raft.Identity{ClusterID: testClusterID + 1, MemberID: 9}))
+	if !nodes[0].HasMemberInOtherCluster() {
+		t.Error("the member of another cluster was not noticed")
 	}
 }
