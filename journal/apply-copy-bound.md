@@ -17,7 +17,7 @@ Apply meters every put (`fsm/memory_bound.go`), so no command needs an estimate.
 
 At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, because the tables belong to apply. A revocation is charged for the largest of any name.
 
-A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery.
+A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery: one start with more memory. Its first trial failed, because the replicas saved the 2.5 GiB of history in a snapshot before the compaction arrived, and died again on loading that. A snapshot now waits while the history alone exceeds the memory (`replica/history_excess.go`).
 
 ## Rejected and failed
 

@@ -47,6 +47,7 @@ type applyStage struct {
 	checkpoints      []checkpoint
 	// snapshotVolume is the log's volume at the latest periodic capture.
 	snapshotVolume logVolume
+	historyExcess  historyExcess
 	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
 	minSnapshotIndex uint64
 	// loggedValues were written since the latest periodic capture. loggedValueBytes is the size of their contents.

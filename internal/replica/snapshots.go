@@ -64,6 +64,10 @@ func (a *applyStage) startSnapshotIfDue() {
 	if volume.countBytesSince(a.snapshotVolume) < dueBytes {
 		return
 	}
+	sizes := store.GetSizes()
+	if a.historyExcess.delaysSnapshot(&a.config, sizes.AllocatedBytes-sizes.LiveBytes, a.position.LogTime) {
+		return
+	}
 	// A capture would complete the pending deletions in one step. They get about 5 ms more of each step instead.
 	const maxReclamationCount = 50
 	for count := 0; count < maxReclamationCount && store.HasPendingDeletion(); count++ {
