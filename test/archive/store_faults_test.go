@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,6 +188,43 @@ func TestArchiverOvertakesSlowOne(t *testing.T) {
 	waitUntilArchived(t, c, location)
 	stopPuts()
 	verifyArchive(t, location)
+}
+
+// segmentStallStore stands for an upload that takes long.
+type segmentStallStore struct {
+	objectstore.Store
+	stall sync.RWMutex
+}
+
+func (s *segmentStallStore) CreateObject(ctx context.Context, name string, content []byte) error {
+	s.stall.RLock()
+	defer s.stall.RUnlock()
+	return s.Store.CreateObject(ctx, name, content)
+}
+
+// A standby takes any change of the head for a sign that the cluster runs.
+func TestHeadChangesWhileSegmentIsUploaded(t *testing.T) {
+	t.Parallel()
+	c, location := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	archiver := newLocalArchiver(t, location, c.GetEndpoints()...)
+	store := &segmentStallStore{Store: archiver.store}
+	archiver.options.Store = store
+	archiver.startArchiver()
+	waitUntilArchived(t, c, location)
+	store.stall.Lock()
+	defer store.stall.Unlock()
+	testutil.RequireResult(c.NewClient().Put(testutil.NewContext(t), "key", ""))(t)
+	putTime, source := time.Now(), testutil.RequireResult(openArchive(t.Context(), location))(t)
+	cluster.WaitUntil(t, "the head shows a later contact", func() error {
+		head := testutil.RequireResult(source.ReadHead(t.Context()))(t)
+		if head.CurrentTime.Sub(putTime) > clockError {
+			t.Fatalf("the head is %+v, but the archive lacks a put of %v", head, putTime)
+		}
+		if head.ContactTime.Sub(putTime) < 3*time.Second {
+			return fmt.Errorf("the head is %+v", head)
+		}
+		return nil
+	})
 }
 
 func TestRestoreToSubmissionLeavesItemUnclaimed(t *testing.T) {

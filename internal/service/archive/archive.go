@@ -66,6 +66,14 @@ type Head struct {
 	WriteInterval time.Duration `json:"write_interval_nanoseconds,omitempty"`
 }
 
+// getExactTime returns CurrentTime, or zero if release 0.5 has written it.
+func (h Head) getExactTime() time.Time {
+	if h.ContactTime.IsZero() {
+		return time.Time{}
+	}
+	return h.CurrentTime
+}
+
 func (h Head) isEqual(other Head) bool {
 	return h.LastIndex == other.LastIndex && h.CurrentTime.Equal(other.CurrentTime) && h.ContactTime.Equal(other.ContactTime)
 }

@@ -57,6 +57,9 @@ type Archiver struct {
 	markStart          func()
 	labelClock         *labelClock
 	timeline           timeline
+	// logEnd is nil until the first flush. headRequests has room for one request.
+	logEnd       atomic.Pointer[logEnd]
+	headRequests chan struct{}
 	// minBaseIndex is that of the last segment, lostIndex is at or above the latest entry that the store has lost,
 	// and newestBase is nil until one is known.
 	minBaseIndex, lostIndex atomic.Uint64
@@ -68,7 +71,7 @@ type Archiver struct {
 
 // NewArchiver returns an Archiver that has not started.
 func NewArchiver(options ArchiverOptions) *Archiver {
-	a := &Archiver{options: options, opened: make(chan struct{}), logStarted: make(chan struct{})}
+	a := &Archiver{options: options, opened: make(chan struct{}), logStarted: make(chan struct{}), headRequests: make(chan struct{}, 1)}
 	a.markStart = sync.OnceFunc(func() { close(a.logStarted) })
 	return a
 }
@@ -94,12 +97,18 @@ func (a *Archiver) Run(ctx context.Context) (err error) {
 		return tasks.Wait()
 	}
 	var others sync.WaitGroup
-	defer others.Wait()
+	heads := &headWriter{Archiver: a}
+	others.Go(func() { heads.writeHeads(ctx) })
 	others.Go(func() { a.maintainArchive(ctx, head.CurrentTime) })
 	for _, endpoint := range a.listDistinctEndpoints() {
 		others.Go(func() { a.probeEndpoint(ctx, endpoint) })
 	}
-	return tasks.Wait()
+	err = tasks.Wait()
+	others.Wait()
+	if err == nil {
+		heads.writeFinalHead(ctx)
+	}
+	return err
 }
 
 func (a *Archiver) listDistinctEndpoints() []string {

@@ -50,9 +50,6 @@ type logWriter struct {
 	entryBytes int
 	// labelOffset is that of the labelClock at the previous entry, or 0.
 	labelOffset time.Duration
-	// headIndex and headTime are the end of tail and the boot time at this writer's latest head, and contactTime is that in it.
-	headIndex             uint64
-	headTime, contactTime time.Duration
 }
 
 func (a *Archiver) archiveLog(ctx context.Context) error {
@@ -104,7 +101,7 @@ func (w *logWriter) loadTail(ctx context.Context) error {
 	if err := w.loadLastSegment(ctx, firstIndex, firstIndex); err != nil {
 		return err
 	}
-	if w.tail != nil && head.LastIndex == w.tail.Last.Index && !head.ContactTime.IsZero() && !head.CurrentTime.IsZero() {
+	if w.tail != nil && head.LastIndex == w.tail.Last.Index && !head.getExactTime().IsZero() {
 		w.tailUnixMicroseconds = head.CurrentTime.UnixMicro()
 	}
 	return nil
@@ -320,7 +317,10 @@ func (w *logWriter) flushEntries(ctx context.Context) error {
 			return err
 		}
 	}
-	return w.refreshHead(ctx)
+	if w.hasBatches {
+		w.publishLogEnd(logEnd{w.tail.Last.Index, w.tailUnixMicroseconds})
+	}
+	return nil
 }
 
 // skipArchivedEntries keeps the entries that follow another archiver's segments. They are due at once if that archiver
@@ -337,45 +337,6 @@ func (w *logWriter) skipArchivedEntries(ctx context.Context) (isDue bool, _ erro
 	w.setEntries(w.entries[count:])
 	dueTime := w.labelClock.convertBootTime(clock.ReadBootTime() - segmentInterval)
 	return len(w.entries) > 0 && w.entries[0].UnixMicroseconds < dueTime.UnixMicro(), nil
-}
-
-// refreshHead writes a head only if the cluster has answered since the previous one, so that a standby can tell whether it runs.
-func (w *logWriter) refreshHead(ctx context.Context) error {
-	contactTime, now := w.timeline.getContactTime(), clock.ReadBootTime()
-	if w.tail == nil || (w.headIndex == w.tail.Last.Index && (contactTime == w.contactTime || now-w.headTime < segmentInterval/2)) {
-		return nil
-	}
-	if w.headTime == 0 && !w.hasBatches {
-		// The cluster may have another log.
-		return nil
-	}
-	head := Head{ClusterID: w.archive.ClusterID, LastIndex: w.tail.Last.Index, ContactTime: w.labelClock.convertBootTime(contactTime)}
-	if w.headTime != 0 {
-		head.WriteInterval = now - w.headTime
-	}
-	completeTime, isKnown := w.timeline.findCompleteTime(head.LastIndex)
-	if isKnown {
-		head.CurrentTime = w.labelClock.convertBootTime(completeTime)
-	} else if w.tailUnixMicroseconds != 0 {
-		head.CurrentTime = convertLabel(w.tailUnixMicroseconds)
-	}
-	if !isKnown || contactTime-completeTime > 2*segmentInterval {
-		// An archiver that is behind must not hide the end that another has reached, or that the store has lost.
-		if other, err := w.archive.ReadHead(ctx); err == nil && other.LastIndex > head.LastIndex {
-			head.LastIndex = other.LastIndex
-			head.CurrentTime = other.CurrentTime
-		}
-	}
-	if err := w.archive.writeHead(ctx, head); err != nil {
-		return err
-	}
-	w.headIndex = w.tail.Last.Index
-	w.headTime = now
-	w.contactTime = contactTime
-	if isKnown {
-		w.recordCurrentTime(completeTime)
-	}
-	return nil
 }
 
 func (w *logWriter) writeSegment(ctx context.Context, next *segment) error {
