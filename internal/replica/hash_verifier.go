@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
@@ -11,18 +12,21 @@ import (
 // hashVerifier compares a Replayer's state with the partial hashes that the replicas have reported in the log.
 //
 // A follower lacks the signing key, so with auth its hash differs by a mask that changes only with the auth state.
-// The first checkpoint of each auth version gives that mask, and the later ones are verified.
+// The replicas' hash of the auth settings gives that mask. Without it, the first checkpoint of an auth version does,
+// and only the later ones are verified.
 type hashVerifier struct {
 	checkpoints   []*replayCheckpoint
 	verifiedCount int
 	// mask belongs to the auth version maskVersion.
 	mask, maskVersion uint64
+	// settingsHashes has the replicas' auth.State.GetSettingsHash for some auth versions.
+	settingsHashes map[uint64]uint64
 }
 
 type replayCheckpoint struct {
-	index, partialHash, revision, authVersion uint64
-	isAuthEnabled                             bool
-	reportedHashes                            map[raft.MemberID]uint64
+	index, partialHash, revision, authVersion, settingsHash uint64
+	isAuthEnabled                                           bool
+	reportedHashes                                          map[raft.MemberID]uint64
 }
 
 func (v *hashVerifier) recordCheckpoint(index uint64, machine *fsm.Machine) {
@@ -31,6 +35,7 @@ func (v *hashVerifier) recordCheckpoint(index uint64, machine *fsm.Machine) {
 		partialHash:    machine.GetPartialHash(),
 		revision:       uint64(machine.GetStore().GetRevision()),
 		authVersion:    machine.GetAuthState().Version,
+		settingsHash:   machine.GetAuthState().GetSettingsHash(),
 		isAuthEnabled:  machine.GetAuthState().IsEnabled,
 		reportedHashes: map[raft.MemberID]uint64{},
 	})
@@ -56,9 +61,13 @@ func (v *hashVerifier) checkReport(report []byte, membership raft.Membership) er
 }
 
 func (v *hashVerifier) compareHash(own *replayCheckpoint, agreedHash uint64) error {
-	switch {
+	switch settingsHash, isKnown := v.settingsHashes[own.authVersion]; {
 	case !own.isAuthEnabled:
 		v.mask = 0
+	case isKnown:
+		// This is the position of the auth state in fsm.Machine.GetPartialHash.
+		v.mask = bits.RotateLeft64(settingsHash^own.settingsHash, 42)
+		v.maskVersion = own.authVersion
 	case own.authVersion != v.maskVersion:
 		v.mask = (agreedHash - own.revision) ^ own.partialHash
 		v.maskVersion = own.authVersion

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"maps"
 
 	"quorate/internal/raft"
 	"quorate/internal/state/command"
@@ -39,7 +40,7 @@ type Replayer struct {
 
 // NewReplayer returns a Replayer that continues from base, or from the start of a log if that is nil.
 func NewReplayer(base *snapshot.Snapshot) (*Replayer, error) {
-	r := &Replayer{Machine: fsm.New()}
+	r := &Replayer{Machine: fsm.New(), hashes: hashVerifier{settingsHashes: map[uint64]uint64{}}}
 	r.Machine.ObserveExpiries(func() bool { return r.finishStep(Step{IsExpiry: true}) })
 	if base == nil {
 		return r, nil
@@ -51,6 +52,11 @@ func NewReplayer(base *snapshot.Snapshot) (*Replayer, error) {
 
 // GetVerifiedHashCount returns the number of state hashes that equaled those of a majority of the replicas.
 func (r *Replayer) GetVerifiedHashCount() int { return r.hashes.verifiedCount }
+
+// AddAuthSettingsHashes takes the replicas' auth.State.GetSettingsHash by auth version, for the verification of hashes.
+func (r *Replayer) AddAuthSettingsHashes(hashes map[uint64]uint64) {
+	maps.Copy(r.hashes.settingsHashes, hashes)
+}
 
 // HasFailed reports whether the replay has ended for good.
 func (r *Replayer) HasFailed() bool { return r.err != nil }

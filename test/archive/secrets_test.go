@@ -1,7 +1,10 @@
 package archive
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
@@ -74,4 +77,24 @@ func TestReaderOfArchiveCannotWriteInSessionOfProxy(t *testing.T) {
 	if response := testutil.RequireResult(client.Get(ctx, "second"))(t); response.Count != 1 {
 		t.Error("the proxy's next write was acknowledged, but not executed")
 	}
+}
+
+// Each change of the auth state starts another auth version, so hardly any has a second state hash.
+func TestReplayVerifiesFirstHashOfAuthVersion(t *testing.T) {
+	t.Parallel()
+	c, location := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	for _, commandLine := range []string{"user add root:secret", "user grant-role root root", "auth enable"} {
+		testutil.RequireResult(c.Replicas[0].RunEtcdctl(strings.Fields(commandLine)...))(t)
+	}
+	startArchiver(t, c, location, "--user", "root:secret").WaitForLog("archived a base")
+	source, roleCount := testutil.RequireResult(openArchive(t.Context(), location))(t), 0
+	cluster.WaitUntil(t, "the replay reproduces a hash", func() error {
+		roleCount++
+		testutil.RequireResult(c.RunQuorate("role", "add", fmt.Sprint("role-", roleCount), "--user", "root:secret"))(t)
+		time.Sleep(500 * time.Millisecond)
+		if follower := testutil.RequireResult(source.LoadState(t.Context(), archive.RestorePoint{}))(t); follower.GetVerifiedHashCount() == 0 {
+			return fmt.Errorf("none is verified at log time %v", follower.Machine.GetLogTime())
+		}
+		return nil
+	})
 }

@@ -143,6 +143,9 @@ func (s *replicationService) sendAppliedEntries(
 			}
 			batch.Entries = replicationpb.EncodeEntries(entries)
 			position = replicationpb.GetLastPosition(batch.After, batch.Entries).Decode()
+			if authState := s.node.Machine.GetAuthState(); authState.IsEnabled {
+				batch.AuthSettingsHashes = map[uint64]uint64{authState.Version: authState.GetSettingsHash()}
+			}
 		}
 		batch.AppliedLogTimeNanoseconds = int64(s.node.Machine.GetLogTime())
 		batch.IsCurrent = position.Index == appliedIndex

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"time"
 
 	"google.golang.org/grpc"
@@ -48,12 +49,14 @@ type logWriter struct {
 	// entries follow tail.
 	entries    []*replicationpb.LogEntry
 	entryBytes int
+	// authHashes has the AuthSettingsHashes of the batches since this writer's latest segment.
+	authHashes map[uint64]uint64
 	// labelOffset is that of the labelClock at the previous entry, or 0.
 	labelOffset time.Duration
 }
 
 func (a *Archiver) archiveLog(ctx context.Context) error {
-	writer := &logWriter{Archiver: a}
+	writer := &logWriter{Archiver: a, authHashes: map[uint64]uint64{}}
 	rotation := a.newRotation("archive the log")
 	for ctx.Err() == nil {
 		err := writer.copyStream(ctx, rotation.getEndpoint(), rotation.isEntryLost())
@@ -259,6 +262,7 @@ func (w *logWriter) addBatch(ctx context.Context, batch receivedBatch) error {
 		return replicaError{fmt.Errorf("a batch follows %+v, expected %+v", batch.After.Decode(), expected.Decode())}
 	}
 	w.labelBatch(batch)
+	maps.Copy(w.authHashes, batch.AuthSettingsHashes)
 	w.entries = append(w.entries, batch.Entries...)
 	if len(batch.Entries) > 0 {
 		w.entryBytes += proto.Size(batch.LogBatch)
@@ -307,11 +311,14 @@ func (w *logWriter) beginStream(ctx context.Context, first receivedBatch) error 
 func (w *logWriter) flushEntries(ctx context.Context) error {
 	for isDue := true; isDue && len(w.entries) > 0; {
 		last := replicationpb.GetLastPosition(w.tail.Last, w.entries)
-		err := w.writeSegment(ctx, &segment{After: w.tail.Last, Last: last, Entries: w.entries, MinBaseIndex: w.tail.MinBaseIndex})
+		err := w.writeSegment(ctx, &segment{
+			After: w.tail.Last, Last: last, Entries: w.entries, MinBaseIndex: w.tail.MinBaseIndex, AuthSettingsHashes: w.authHashes,
+		})
 		if errors.Is(err, errSuperseded) {
 			isDue, err = w.skipArchivedEntries(ctx)
 		} else {
 			w.setEntries(nil)
+			w.authHashes = map[uint64]uint64{}
 		}
 		if err != nil {
 			return err

@@ -159,6 +159,7 @@ func (f *Follower) applySegment(s *segment) error {
 	if previous := replicationpb.GetLastPosition(s.After, s.Entries[:appliedCount]).Decode(); previous != f.Position {
 		return newObjectError(name, "holds the position %+v, but the state is at %+v", previous, f.Position)
 	}
+	f.AddAuthSettingsHashes(s.AuthSettingsHashes)
 	endOffset := int(appliedCount)
 	for ; endOffset < len(s.Entries); endOffset++ {
 		bounds := timeBounds{f.getPrecedingBound(s, endOffset).instant, convertLabel(s.Entries[endOffset].UnixMicroseconds)}

@@ -153,6 +153,9 @@ func (s *State) Encode() []byte {
 	return encodeJSON(s)
 }
 
+// GetSettingsHash returns the part of GetHash that depends on SigningKey.
+func (s *State) GetSettingsHash() uint64 { return computeHash(&s.Settings) }
+
 // GetHash returns a hash of the whole state.
 func (s *State) GetHash() uint64 {
 	return s.hash

@@ -257,8 +257,11 @@ type LogBatch struct {
 	BarrierAgeNanoseconds int64 `protobuf:"varint,6,opt,name=barrier_age_nanoseconds,json=barrierAgeNanoseconds,proto3" json:"barrier_age_nanoseconds,omitempty"`
 	// The replica's wall time, only in the response to a probe.
 	UnixMicroseconds int64 `protobuf:"varint,7,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// While auth is enabled, the hash of its settings by their version. A follower lacks the signing key, so it needs this to
+	// reproduce the state hashes. It reveals nothing that those do not.
+	AuthSettingsHashes map[uint64]uint64 `protobuf:"bytes,8,rep,name=auth_settings_hashes,json=authSettingsHashes,proto3" json:"auth_settings_hashes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
@@ -338,6 +341,13 @@ func (x *LogBatch) GetUnixMicroseconds() int64 {
 		return x.UnixMicroseconds
 	}
 	return 0
+}
+
+func (x *LogBatch) GetAuthSettingsHashes() map[uint64]uint64 {
+	if x != nil {
+		return x.AuthSettingsHashes
+	}
+	return nil
 }
 
 type ReadBaseRequest struct {
@@ -464,8 +474,10 @@ type Segment struct {
 	MinBaseIndex uint64 `protobuf:"varint,5,opt,name=min_base_index,json=minBaseIndex,proto3" json:"min_base_index,omitempty"`
 	// Every write that was acknowledged before this wall time is at or before `last`. Release 0.5 omits it.
 	CompleteUnixMicroseconds int64 `protobuf:"varint,6,opt,name=complete_unix_microseconds,json=completeUnixMicroseconds,proto3" json:"complete_unix_microseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Those of the batches of `entries`.
+	AuthSettingsHashes map[uint64]uint64 `protobuf:"bytes,7,rep,name=auth_settings_hashes,json=authSettingsHashes,proto3" json:"auth_settings_hashes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -540,6 +552,13 @@ func (x *Segment) GetCompleteUnixMicroseconds() int64 {
 	return 0
 }
 
+func (x *Segment) GetAuthSettingsHashes() map[uint64]uint64 {
+	if x != nil {
+		return x.AuthSettingsHashes
+	}
+	return nil
+}
+
 var File_internal_wire_replicationpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
@@ -563,7 +582,7 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\v2\x17.quorate.v1.LogPositionR\x05after\x12\x1f\n" +
 	"\vaccepts_gap\x18\x03 \x01(\bR\n" +
 	"acceptsGap\x12\x19\n" +
-	"\bis_probe\x18\x04 \x01(\bR\aisProbe\"\xcd\x02\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\"\xf4\x03\n" +
 	"\bLogBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -573,7 +592,11 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x05 \x01(\bR\tisCurrent\x126\n" +
 	"\x17barrier_age_nanoseconds\x18\x06 \x01(\x03R\x15barrierAgeNanoseconds\x12+\n" +
-	"\x11unix_microseconds\x18\a \x01(\x03R\x10unixMicroseconds\"0\n" +
+	"\x11unix_microseconds\x18\a \x01(\x03R\x10unixMicroseconds\x12^\n" +
+	"\x14auth_settings_hashes\x18\b \x03(\v2,.quorate.v1.LogBatch.AuthSettingsHashesEntryR\x12authSettingsHashes\x1aE\n" +
+	"\x17AuthSettingsHashesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"0\n" +
 	"\x0fReadBaseRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"y\n" +
@@ -581,7 +604,7 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x18\x04 \x01(\x03R\x0eremainingBytes\"\x98\x02\n" +
+	"\x0fremaining_bytes\x18\x04 \x01(\x03R\x0eremainingBytes\"\xbe\x03\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -589,7 +612,11 @@ const file_internal_wire_replicationpb_replication_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\v2\x17.quorate.v1.LogPositionR\x04last\x12.\n" +
 	"\aentries\x18\x04 \x03(\v2\x14.quorate.v1.LogEntryR\aentries\x12$\n" +
 	"\x0emin_base_index\x18\x05 \x01(\x04R\fminBaseIndex\x12<\n" +
-	"\x1acomplete_unix_microseconds\x18\x06 \x01(\x03R\x18completeUnixMicroseconds2\x91\x01\n" +
+	"\x1acomplete_unix_microseconds\x18\x06 \x01(\x03R\x18completeUnixMicroseconds\x12]\n" +
+	"\x14auth_settings_hashes\x18\a \x03(\v2+.quorate.v1.Segment.AuthSettingsHashesEntryR\x12authSettingsHashes\x1aE\n" +
+	"\x17AuthSettingsHashesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x012\x91\x01\n" +
 	"\vReplication\x12A\n" +
 	"\tFollowLog\x12\x1c.quorate.v1.FollowLogRequest\x1a\x14.quorate.v1.LogBatch0\x01\x12?\n" +
 	"\bReadBase\x12\x1b.quorate.v1.ReadBaseRequest\x1a\x14.quorate.v1.BasePart0\x01B%Z#quorate/internal/wire/replicationpbb\x06proto3"
@@ -606,7 +633,7 @@ func file_internal_wire_replicationpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_wire_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_replicationpb_replication_proto_goTypes = []any{
 	(*LogPosition)(nil),      // 0: quorate.v1.LogPosition
 	(*LogEntry)(nil),         // 1: quorate.v1.LogEntry
@@ -615,23 +642,27 @@ var file_internal_wire_replicationpb_replication_proto_goTypes = []any{
 	(*ReadBaseRequest)(nil),  // 4: quorate.v1.ReadBaseRequest
 	(*BasePart)(nil),         // 5: quorate.v1.BasePart
 	(*Segment)(nil),          // 6: quorate.v1.Segment
+	nil,                      // 7: quorate.v1.LogBatch.AuthSettingsHashesEntry
+	nil,                      // 8: quorate.v1.Segment.AuthSettingsHashesEntry
 }
 var file_internal_wire_replicationpb_replication_proto_depIdxs = []int32{
-	0, // 0: quorate.v1.FollowLogRequest.after:type_name -> quorate.v1.LogPosition
-	0, // 1: quorate.v1.LogBatch.after:type_name -> quorate.v1.LogPosition
-	1, // 2: quorate.v1.LogBatch.entries:type_name -> quorate.v1.LogEntry
-	0, // 3: quorate.v1.Segment.after:type_name -> quorate.v1.LogPosition
-	0, // 4: quorate.v1.Segment.last:type_name -> quorate.v1.LogPosition
-	1, // 5: quorate.v1.Segment.entries:type_name -> quorate.v1.LogEntry
-	2, // 6: quorate.v1.Replication.FollowLog:input_type -> quorate.v1.FollowLogRequest
-	4, // 7: quorate.v1.Replication.ReadBase:input_type -> quorate.v1.ReadBaseRequest
-	3, // 8: quorate.v1.Replication.FollowLog:output_type -> quorate.v1.LogBatch
-	5, // 9: quorate.v1.Replication.ReadBase:output_type -> quorate.v1.BasePart
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: quorate.v1.FollowLogRequest.after:type_name -> quorate.v1.LogPosition
+	0,  // 1: quorate.v1.LogBatch.after:type_name -> quorate.v1.LogPosition
+	1,  // 2: quorate.v1.LogBatch.entries:type_name -> quorate.v1.LogEntry
+	7,  // 3: quorate.v1.LogBatch.auth_settings_hashes:type_name -> quorate.v1.LogBatch.AuthSettingsHashesEntry
+	0,  // 4: quorate.v1.Segment.after:type_name -> quorate.v1.LogPosition
+	0,  // 5: quorate.v1.Segment.last:type_name -> quorate.v1.LogPosition
+	1,  // 6: quorate.v1.Segment.entries:type_name -> quorate.v1.LogEntry
+	8,  // 7: quorate.v1.Segment.auth_settings_hashes:type_name -> quorate.v1.Segment.AuthSettingsHashesEntry
+	2,  // 8: quorate.v1.Replication.FollowLog:input_type -> quorate.v1.FollowLogRequest
+	4,  // 9: quorate.v1.Replication.ReadBase:input_type -> quorate.v1.ReadBaseRequest
+	3,  // 10: quorate.v1.Replication.FollowLog:output_type -> quorate.v1.LogBatch
+	5,  // 11: quorate.v1.Replication.ReadBase:output_type -> quorate.v1.BasePart
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replicationpb_replication_proto_init() }
@@ -645,7 +676,7 @@ func file_internal_wire_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replicationpb_replication_proto_rawDesc), len(file_internal_wire_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
