@@ -15,7 +15,7 @@ Apply meters every put (`fsm/memory_bound.go`), so no command needs an estimate.
 - An entry copies about 16 MiB. Further grants join the backlog, and further large rewrites are refused. Watches release their views only between entries, so one entry of 5,000 transfers would otherwise retain everything despite the compaction.
 - `AcquireAll` and `AcquireAny` create no more than their requests while the store exceeds the quota.
 
-At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, because the tables belong to apply. A revocation is charged for the largest of any name.
+At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, so that only commands beside large values wait for the tables. The first build charged every revocation for the largest value that any name had ever had, and a tester saw an idle cluster refuse 173 of 300 revocations of empty leases. A revocation now pays for its lease's names, and a queue only for its present items (`TestAdmissionChargesNoCopyOfAnotherQueueOrOfAFormerItem`).
 
 A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery: one start with more memory. Its first trial failed, because the replicas saved the 2.5 GiB of history in a snapshot before the compaction arrived, and died again on loading that. A snapshot now waits while the history alone exceeds the memory (`replica/history_excess.go`).
 
@@ -32,7 +32,7 @@ A log that 0.5 has committed cannot replay within the limit: the compaction revi
 
 ## Cost
 
-A check completes a pending large delete in one step, at about 0.4 µs per key by the store's own estimate. That needs copies of an eighth of the history's size while the delete is pending. At version 5, commands on a name that has once had a large value are admitted like writes of that size, until the replica restarts. `journal/queue-item-reservation.md` has the benchmarks.
+A check completes a pending large delete in one step, at about 0.4 µs per key by the store's own estimate. That needs copies of an eighth of the history's size while the delete is pending. At version 5, commands on a queue that has a large item, or on a lock that has had a large value since the replica's start, are admitted like writes of that size. So a burst of them is refused in part: 240 of 4,000 concurrent releases passed beside items of 1 MiB, against all at version 6. `journal/queue-item-reservation.md` has the benchmarks.
 
 ## Tests
 

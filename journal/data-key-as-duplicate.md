@@ -10,6 +10,8 @@
 
 A key from before version 6 has no mark, so it still counts as an item: the other choice would run a job twice across the upgrade. The snapshot holds the revision of that upgrade.
 
+The first build took the first event of a version's create revision for its creation. A tester found that a transaction can delete an unbounded range and put the key again, which brought the false duplicate back.
+
 **Cost.** An item's record has 8 more bytes.
 
 **Tests.** `TestOnlyAFormerItemIsADuplicate` compares random histories with a model. `TestItemOfVersion5StaysADuplicateAfterTheUpgrade` covers the upgrade.

@@ -10,6 +10,7 @@
 
 - Leases and workers may exceed `--quota` by a reserve: a sixteenth of it, between 64 KiB and 32 MiB. If other data has taken that too, only the leases or the claims themselves count against the reserve. This is decided before the proposal, at every cluster version.
 - A put, transaction or completion that frees more than it adds passes `--quota`. Only keys that the caller may write count as freed, because the refusal would otherwise reveal their sizes. So the check now follows the caller's identification.
+- A repeated `Submit` whose items all exist passes `--quota`. Its first copy may be what has filled that.
 - From version 6, the deletes of a write make room under a prefix's quota, and so do the item and the worker of a completion. Up to 1,024 workers may wait in a queue that has claims.
 - From version 6, a dead letter that does not fit its prefix moves to `NAME/dead/`. That takes it in any case, and `Submit` fails while it is full.
 

@@ -24,6 +24,10 @@ func TestNewWorkersEmptyAQueueThatHasFilledTheDatabase(t *testing.T) {
 				c.t.Fatalf("submission %d returned %v", index, err)
 			}
 		}
+		repeated := &cpb.SubmitRequest{Name: c.name, Items: []*cpb.Item{{Id: []byte("1")}}}
+		if response, err := c.Submit(c.ctx, repeated); len(response.GetDuplicateIndexes()) != 1 {
+			c.t.Fatalf("the repeated submission returned %v, %v, expected a duplicate", response, err)
+		}
 		for index := range itemCount {
 			claim := testutil.RequireResult(c.Claim(c.ctx, &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease()}))(c.t)
 			worker := claim.Contender

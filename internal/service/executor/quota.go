@@ -30,6 +30,8 @@ func (e *Executor) checkQuota(kind command.Kind, request []byte, identity auth.I
 	switch {
 	case kind == command.KindPut || kind == command.KindTxn || kind == command.KindComplete:
 		isRefused = machine.AddsData(kind, request, identity)
+	case kind == command.KindSubmit:
+		isRefused = machine.AddsItems(request, identity)
 	case kind == command.KindArrive:
 		isRefused = machine.AddsBarrierData(fsm.Write{Kind: kind, Request: request})
 	case kind == command.KindLeaseGrant:

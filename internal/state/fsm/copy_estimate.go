@@ -11,7 +11,8 @@ import (
 	"quorate/internal/wire"
 )
 
-// This file estimates a command's copies for admission. Below VersionTenures nothing else bounds them.
+// This file estimates a command's copies for admission. Below VersionTenures nothing else bounds them. An estimate
+// waits for the tables only if a large value has been stored.
 
 const copySizeSlotCount = 1024
 
@@ -90,11 +91,20 @@ func (m *Machine) needsCopyEstimates() bool {
 }
 
 // estimateNameCopy returns the cost of a rewrite or a grant of a contender of name.
-func (m *Machine) estimateNameCopy(name []byte) Cost {
-	if !m.needsCopyEstimates() {
-		return 0
+func (m *Machine) estimateNameCopy(name []byte) (cost Cost) {
+	if m.needsCopyEstimates() && m.copySizes.getSlot(name).Load() != 0 {
+		m.readLeaseTable(func() { cost = m.estimateNameCopyLocked(name) })
 	}
-	return m.copySizes.getSlot(name).Load() / copiedBytesPerCost
+	return cost
+}
+
+// estimateNameCopyLocked does not charge a queue for its former items. The caller holds leaseMutex.
+func (m *Machine) estimateNameCopyLocked(name []byte) Cost {
+	byteCount := m.copySizes.getSlot(name).Load()
+	if byteCount != 0 && m.queues.HasQueue(name) {
+		byteCount = min(byteCount, m.queues.GetItemBytes(name))
+	}
+	return byteCount / copiedBytesPerCost
 }
 
 // estimateKeyCopy is estimateNameCopy for a rewrite or the deletion of key, which may be any key.
@@ -123,10 +133,21 @@ func (m *Machine) estimateTxnCopy(request *wire.TxnRequest) (cost Cost) {
 	return cost
 }
 
-// estimateRevokeCopy is estimateNameCopy for any name, because only apply can read the keys of a lease.
-func (m *Machine) estimateRevokeCopy() Cost {
-	if !m.needsCopyEstimates() || m.GetLockCounts().WaiterCount+m.queues.GetTotalStatus().WaitingWorkerCount == 0 {
+// estimateRevokeCopy is estimateTxnCopy for the contenders of a lease.
+func (m *Machine) estimateRevokeCopy(leaseID int64) (cost Cost) {
+	if !m.needsCopyEstimates() {
 		return 0
 	}
-	return m.copySizes.maxBytes.Load() / copiedBytesPerCost
+	const maxInspectedCount = 128
+	m.readLeaseTable(func() {
+		inspectedCount := 0
+		for contender := range m.locks.ScanLease(leaseID, coord.Position{}) {
+			if inspectedCount++; inspectedCount > maxInspectedCount {
+				cost = m.copySizes.maxBytes.Load() / copiedBytesPerCost
+				return
+			}
+			cost = max(cost, m.estimateNameCopyLocked(contender.GetName()))
+		}
+	})
+	return cost
 }

@@ -85,7 +85,7 @@ func (m *Machine) PrepareRevoke(message []byte) (Write, error) {
 	id, err := wire.DecodeInt(message, wire.LeaseIDField)
 	published, _ := m.leaseCosts.Load(id)
 	cost, _ := published.(Cost)
-	cost += m.estimateRevokeCopy()
+	cost += m.estimateRevokeCopy(id)
 	return Write{Kind: command.KindLeaseRevoke, Request: message, Cost: cost + leaseCostResolution/2}, err
 }
 

@@ -274,6 +274,25 @@ func TestAdmissionChargesTheCopiesOfAnUnfinalizedCluster(t *testing.T) {
 	}
 }
 
+func TestAdmissionChargesNoCopyOfAnotherQueueOrOfAFormerItem(t *testing.T) {
+	m := newBurstMachine(t, VersionCoordination, burstLimits)
+	worker := m.claimItem("q", 1).Contender
+	m.claimItem("other", 2)
+	requests := []proto.Message{buildRelease(worker), &pb.LeaseRevokeRequest{ID: 1}, &pb.LeaseRevokeRequest{ID: 2}}
+	estimateRequests := func() (costs []Cost) {
+		for _, request := range requests {
+			costs = append(costs, m.estimateCommand(m.buildCommand(request)))
+		}
+		return costs
+	}
+	expected := estimateRequests()
+	m.applyRequest(buildLargeSubmit("q", "x"))
+	requireEqual(t, "the cost for a worker of another queue", estimateRequests()[2], expected[2])
+	m.claimItem("q", 3)
+	m.applyRequest(buildDelete("q/items/x", ""))
+	requireEqual(t, "the costs without the item", fmt.Sprint(estimateRequests()), fmt.Sprint(expected))
+}
+
 func TestApplyCopiesNoStoredValueIntoAResponse(t *testing.T) {
 	m := newBurstMachine(t, VersionCoordination, burstLimits)
 	m.applyRequest(buildLargeSubmit("q", "x"))

@@ -124,14 +124,14 @@ func TestOnlyAFormerItemIsADuplicate(t *testing.T) {
 		m.RaiseVersion(NewestVersion)
 		var isItem bool
 		var lastItemRevision int64
-		deleteKey := func(request *pb.DeleteRangeRequest) {
+		deleteKey := func(request proto.Message) {
 			if isItem {
 				lastItemRevision = m.store.GetRevision()
 			}
 			m.applyRequest(request)
 			isItem = false
 		}
-		for _, step := range rapid.SliceOfN(rapid.IntRange(0, 4), 0, 20).Draw(draws, "steps") {
+		for _, step := range rapid.SliceOfN(rapid.IntRange(0, 5), 0, 20).Draw(draws, "steps") {
 			switch {
 			case step == 0 && m.readRecord("q/items/x").Version == 0:
 				m.applyRequest(buildSubmit("q", "x"))
@@ -143,6 +143,9 @@ func TestOnlyAFormerItemIsADuplicate(t *testing.T) {
 			case step == 3:
 				m.applyRequest(buildTxn(buildPut("q/a", 0), buildPut("q/b", 0), buildPut("q/c", 0)))
 				deleteKey(buildDelete("q/", "q0"))
+			case step == 4:
+				// The key has two events in one revision.
+				deleteKey(buildTxn(buildDelete("q/", "\x00"), buildPut("q/items/x", 0)))
 			default:
 				m = m.restoreCopy()
 			}

@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"slices"
+
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
@@ -58,6 +60,23 @@ func (m *Machine) AddsData(kind command.Kind, request []byte, identity auth.Iden
 	}
 	freedBytes := growth.getJobBytes(completion.Key, completion.Token)
 	return growth.getTxnGrowth(txn)-freedBytes >= 0
+}
+
+// AddsItems reports whether request, a valid Submit of identity, has an item whose key is absent in the local state.
+// Any other is a repetition, whose caller must learn that its items were added. Any goroutine may call it.
+func (m *Machine) AddsItems(request []byte, identity auth.Identity) bool {
+	var submission wire.SubmitRequest
+	user, err := m.GetAuthState().ResolveUser(identity)
+	if err != nil || submission.Decode(request) != nil || !coord.CanUseQueue(user.Access, submission.Name) {
+		return true
+	}
+	// The current revision is always readable.
+	view, _ := m.store.OpenView(0)
+	defer view.Close()
+	return slices.ContainsFunc(submission.Items, func(item wire.Item) bool {
+		_, isFound := view.Get(workqueue.AppendItemKey(nil, submission.Name, item.ID))
+		return !isFound
+	})
 }
 
 // growthEstimator computes an upper bound of the growth of the keys and values by one write. It ignores the keys that

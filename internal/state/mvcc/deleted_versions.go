@@ -27,13 +27,27 @@ func (t *Transaction) HasDeletedVersion(key []byte, revision int64, isMatch func
 		if deleted.CreateRevision <= revision {
 			return false, nil
 		}
-		creation := s.findFirstSequence(sequence, s.findSequenceAfter(deleted.CreateRevision-1, minSequence))
-		distance := uint64(s.getEvent(creation).previousDistance)
-		if distance == 0 || distance > creation-minSequence {
+		// The revision of the creation is not skipped, because it can also have a deletion of the key.
+		if laterSequence := s.findSequenceAfter(deleted.CreateRevision, minSequence); laterSequence < sequence {
+			sequence = s.findFirstSequence(sequence, laterSequence)
+		}
+		if sequence = s.findPreviousDeletion(sequence, minSequence); sequence == 0 {
 			return false, nil
 		}
-		sequence = creation - distance
 		ref = s.getEvent(sequence).getPrevious()
 	}
 	return false, ErrCompacted
+}
+
+// findPreviousDeletion returns the key's last tombstone before its event at sequence, or 0 if that is below minSequence.
+func (s *state) findPreviousDeletion(sequence, minSequence uint64) uint64 {
+	for {
+		distance := uint64(s.getEvent(sequence).previousDistance)
+		if distance == 0 || distance > sequence-minSequence {
+			return 0
+		}
+		if sequence -= distance; s.getEvent(sequence).record.isTombstone() {
+			return sequence
+		}
+	}
 }

@@ -23,6 +23,12 @@ func (t *Table) GetReservedBytes() int64 {
 // GetClaimedBytes returns the size of the claimed items. Any goroutine may call it.
 func (t *Table) GetClaimedBytes() int64 { return t.itemBytes[StateClaimed].Load() }
 
+// GetItemBytes returns the size of all items of name, which must have an entry.
+func (t *Table) GetItemBytes(name []byte) int64 {
+	sets := &t.findQueue(name).sets
+	return sets[StateClaimed].itemBytes + sets[StateReady].itemBytes + sets[StateExhausted].itemBytes
+}
+
 // RestoreItemSizes must follow Restore, and precede TakeSnapshot. getSize returns the argument of SetItemSize.
 func (t *Table) RestoreItemSizes(getSize func(name []byte, item *Entry) int) {
 	for owner := range t.queues.VisitValues {
