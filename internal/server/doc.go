@@ -28,8 +28,8 @@
 // A replica logs its values at the start. Each one checks the quota for its own clients, so on unequal machines give
 // all of them the smallest one's --memory-limit. `quorate dev` divides the machine's memory among its replicas.
 //
-// A replica tunes the garbage collector to 90% of that limit, and at least 40 MiB below it, unless GOGC or GOMEMLIMIT
-// is set. Below 512 MiB the factor of the sum is 2.5. Such a replica saves snapshots at full speed, and uses at most
+// A replica tunes the garbage collector to 40 MiB below 90% of that limit, unless GOGC or GOMEMLIMIT is set.
+// Below 512 MiB the factor of the sum is 2.5. Such a replica saves snapshots at full speed, and uses at most
 // one core per 32 MiB.
 //
 // Keep transparent huge pages at `always` or `madvise` (/sys/kernel/mm/transparent_hugepage/enabled). The kernel frees

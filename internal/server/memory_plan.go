@@ -14,7 +14,7 @@ import (
 
 const (
 	minMemoryLimitBytes = 128 << 20
-	// heapPercent of the memory limit is the collector's limit. The rest is for the program's text and the kernel's socket buffers.
+	// heapPercent of the memory limit is the peak of a full replica. The rest is for the kernel's socket buffers.
 	heapPercent = 90
 	// programBytes covers the resident text of the program, and the excess of the heap over its limit within a cycle.
 	programBytes = 40 << 20
@@ -26,9 +26,13 @@ const (
 
 func (c *Config) getHeapLimitBytes() int64 { return c.MemoryLimitBytes / 100 * heapPercent }
 
-// getCollectorLimitBytes leaves room for the program's text also where that exceeds a tenth of the limit.
+// getCollectorLimitBytes keeps the heap and the program's text within the peak of docs/configuration.md, which the
+// default sizes make getHeapLimitBytes. A small limit only leaves room for the text.
 func (c *Config) getCollectorLimitBytes() int64 {
-	return min(c.getHeapLimitBytes(), c.MemoryLimitBytes-programBytes)
+	if c.hasSmallMemory() {
+		return min(c.getHeapLimitBytes(), c.MemoryLimitBytes-programBytes)
+	}
+	return c.getHeapLimitBytes() - programBytes
 }
 
 // getOutputBytes returns the limit of the process's budget.Budget.

@@ -40,7 +40,7 @@ func TestSmallMemoryLimitLowersFixedSizes(t *testing.T) {
 		collectorMiB, historyExcessMiB int64
 		watchCount                     int
 	}
-	for limitMiB, expected := range map[int64]sizes{128: {88, 1, 1 << 14}, 256: {216, 2, 1 << 16}, 1 << 10: {921, 8, 1 << 18}, 32 << 10: {29491, 8, 1 << 21}} {
+	for limitMiB, expected := range map[int64]sizes{128: {88, 1, 1 << 14}, 256: {216, 2, 1 << 16}, 1 << 10: {881, 8, 1 << 18}, 32 << 10: {29451, 8, 1 << 21}} {
 		config := Config{MemoryLimitBytes: limitMiB << 20}
 		if actual := (sizes{config.getCollectorLimitBytes() >> 20, config.getMaxHistoryExcessBytes() >> 20, config.getWatchLimits().WatchesPerProcess}); actual != expected {
 			t.Errorf("the sizes for %d MiB are %+v, expected %+v", limitMiB, actual, expected)

@@ -32,7 +32,7 @@ var layers = [][]string{
 // pureImports matches the packages outside this module that deterministic code may use. The gRPC and etcd
 // packages supply only message types and error values.
 var pureImports = regexp.MustCompile(`^(bytes|cmp|container/.*|crypto/(hmac|sha256|subtle)|encoding/.*|errors|fmt|hash/.*|iter|maps|` +
-	`math|math/bits|math/rand/v2|runtime|slices|sort|strconv|strings|sync|sync/atomic|time|unicode/utf8|unique|unsafe|` +
+	`math|math/bits|math/rand/v2|reflect|runtime|slices|sort|strconv|strings|sync|sync/atomic|time|unicode/utf8|unique|unsafe|` +
 	`quorate/api/coordinationpb|github.com/(zeebo/xxh3|google/btree)|github.com/klauspost/compress/.*|go.etcd.io/etcd/api/v3/.*|google.golang.org/(protobuf/.*|grpc/(codes|status)))$`)
 
 // impureSelectors matches the functions of pureImports that use a clock, global randomness or a file.

@@ -61,8 +61,8 @@ var replicaMutations = []mutation{
 		selectSchedule("EntryOfEarlierTermDoesNotCommitByCounting"),
 	},
 	{
-		"snapshot manifest precedes its chunks' sync", "internal/storage/snapshot/save.go",
-		"return file.Sync()", "return nil",
+		"snapshot manifest precedes its chunks' sync", "internal/storage/snapshot/blob_writer.go",
+		"return w.file.Sync()", "return nil",
 		randomSeeds,
 	},
 	{

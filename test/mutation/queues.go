@@ -35,7 +35,7 @@ var queueMutations = []mutation{
 	},
 	{
 		"barrier counts a repeated arrival", "internal/state/fsm/barrier.go",
-		"_, isRepeated := transaction.Get(keys.arrival.Key)", "isRepeated := false",
+		"\t_, isRepeated := transaction.Get(keys.arrival.Key)", "\tisRepeated := false",
 		barrierLogs,
 	},
 	{

@@ -78,7 +78,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"snapshot drops the sessions", "internal/state/fsm/image.go",
-		"sections[sessionSection] = c.sessions", "",
+		"newBytesEncoder(c.sessions)", "newBytesEncoder(nil)",
 		proxySeeds,
 	},
 	{
@@ -128,7 +128,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"snapshot drops the fences", "internal/state/fsm/image.go",
-		"sections[sessionRunSection] = c.sessionRuns", "",
+		"newBytesEncoder(c.sessionRuns)", "newBytesEncoder(nil)",
 		proxySeeds,
 	},
 	{

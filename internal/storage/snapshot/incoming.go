@@ -37,15 +37,14 @@ type receivedBlob struct {
 }
 
 // Receive is Read for a snapshot that may replace the saved one. It does not wait for a save, and leaves disk errors to
-// Commit. If fitsInMemory accepts the snapshot's size, or its AccountedBytes if that is larger, it does not wait for the
-// disk either.
+// Commit. If fitsInMemory accepts the snapshot's AccountedBytes, it does not wait for the disk either.
 func (s *Store) Receive(r io.Reader, fitsInMemory func(totalBytes int64) bool) (*Incoming, error) {
 	stream, err := openStream(r)
 	if err != nil {
 		return nil, err
 	}
 	totalBytes := int64(stream.countBlobBytes())
-	incoming := &Incoming{IsOnDiskOnly: !fitsInMemory(max(totalBytes, stream.AccountedBytes)), store: s}
+	incoming := &Incoming{IsOnDiskOnly: !fitsInMemory(stream.estimateAccountedBytes()), store: s}
 	if s.observeLoad != nil && !incoming.IsOnDiskOnly {
 		s.observeLoad(totalBytes)
 	}

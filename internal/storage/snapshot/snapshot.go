@@ -87,6 +87,15 @@ func (d *description) countBlobBytes() (byteCount int) {
 	return byteCount
 }
 
+// estimateAccountedBytes assumes small keys if the sender has not stated the size.
+func (d *description) estimateAccountedBytes() int64 {
+	blobBytes := int64(d.countBlobBytes())
+	if d.AccountedBytes == 0 {
+		return 2 * blobBytes
+	}
+	return max(d.AccountedBytes, blobBytes)
+}
+
 func (d *description) buildSnapshot(blobs [][]byte) *Snapshot {
 	return &Snapshot{Position: d.Position, Membership: d.Membership, Image: kv.Image{Metadata: blobs[0], Chunks: blobs[1:]}}
 }

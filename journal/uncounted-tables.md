@@ -1,0 +1,13 @@
+# The quota omitted the tables of locks, and maps kept their largest size
+
+**Found by** testers (models) that wrote none of the code. With `--memory-limit 1GiB`, a replica passed that limit at 1.2 million locks, with a third of its quota in use. Queues that had once been long took 1 GiB with 28 items.
+
+**Cause.** `GetDataBytes` listed its tables by hand, and lacked contenders, groups, name sets, calls, items' policies and sessions. A Go map never shrinks, and neither do the slots of leases and keys.
+
+**Fix.** `publishTableBytes` adds up all tables after each command, and a test finds the tables of `Machine` by reflection, so a new one cannot be forgotten. Each string counts once more for the image that a load holds beside the table. `shrinkmap.Map` moves to a new map below a quarter of its peak, 256 elements per deletion: a rebuild at once would stop apply for millions of insertions. Unused slots of leases and keys count, with the sessions, beyond 16 MiB. Counting them from the first byte would let one busy proxy fill a small quota. The check precedes the proposal, so it protects every cluster version.
+
+With that, four of seventeen kinds of state still peaked at 928 to 944 MiB against the formula's 921. The collector's limit equaled the formula, and left no room for the program's text, so it is now 40 MiB lower.
+
+**Cost.** A quota holds fewer locks: about 800 bytes each instead of 94, which is what they took. An item with a short ID counts about a fifth more. A cluster with many locks can be over its quota after the upgrade.
+
+**Tests.** `TestQuotaBoundsHeapOfEachKindOfState`, `TestShrunkQueuesReleaseTheirMemory`, `TestEndedLeasesCountUntilTheirSlotsAreReused`, `TestDataBytesIncludeEveryTable`, and on processes `TestFullReplicasStayWithinFormula`.
