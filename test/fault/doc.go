@@ -74,6 +74,7 @@
 // TestPrimitivesUnderFaults adds the simulator's other primitives, also through package `client` on the replicas and
 // both proxy tiers, with holders that suspend. Through a further host proxy, it binds leases to processes and kills
 // those. It makes a replica that has installed a snapshot the leader, and draws random faults until -duration.
+// Further workers transfer locks and reset barriers, with random timeouts, and send their former requests again.
 //
 //   - `linearizability`: Porcupine accepts each key's history. Every change belongs to exactly one request.
 //   - `durability`: Every acknowledged write is among the changes, and every endpoint ends in the state that they
@@ -89,6 +90,9 @@
 //   - lock-exclusion: Holders overlap neither in real time nor in revisions. Some holders of package `client` that are
 //     told to stop work on until their lease can expire.
 //   - `fencing`: Tokens grow. The store and a token-guarded resource both reject an ex-holder.
+//   - `tenures`: Tenures grow across transfers. No fenced write of a holder follows one of its successor, or passes
+//     if it was sent after the transfer.
+//   - barrier-resets: No arrival counts after the next reset, and no use of a barrier opens before its last participant.
 //   - early-expiry: No lease ends before its TTL has passed since its last acknowledged renewal was sent.
 //   - late-expiry: No lease outlives its TTL by 2 s, counting only time in which writes commit, and at most 200 ms for
 //     each in a series of slow ones. Behind a proxy, one delayed copy of a renewal is allowed for.

@@ -152,6 +152,12 @@ func TestEachCheckerOfPrimitivesDetectsItsViolations(t *testing.T) {
 		{checkerClaims, "attempt 1 cannot follow", func(r *Record) {
 			r.findEvent(14, "/queue/6").Value = encodeJob(t, 1)
 		}},
+		{checkerClaims, "attempt 1 cannot follow the claim", func(r *Record) {
+			r.findEvent(14, "/queue/6").Value = encodeJob(t, 1)
+			for _, hold := range r.Holds {
+				r.WorkerStops = append(r.WorkerStops, WorkerStop{Token: hold.Token, Time: time.Hour})
+			}
+		}},
 		{checkerClaims, "no item of its queue", func(r *Record) { r.findEvent(11, "/queue/items/x").Value = "other" }},
 		{checkerBarrier, "deletions cannot follow", func(r *Record) { r.Calls[4].Request = r.Calls[2].Request }},
 		{checkerBarrier, "cannot follow", func(r *Record) { r.appendEvent("/round/open", "0", 0) }},

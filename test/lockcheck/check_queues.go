@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,17 +47,29 @@ type queueState struct {
 	completionRevisions map[int64]int64
 	// isStarted marks the claims that a client has worked on, and so cannot have released as unused.
 	isStarted map[int64]bool
+	// stopTimes has the exceptions of Record.WorkerStops.
+	stopTimes map[int64]time.Duration
 }
 
 func newQueueState(record *Record) queueState {
 	state := queueState{
 		items: map[string]*item{}, existingItems: map[string]*item{},
 		jobs: map[int64]*pb.Job{}, completionRevisions: map[int64]int64{}, isStarted: map[int64]bool{},
+		stopTimes: map[int64]time.Duration{},
 	}
 	for _, hold := range record.Holds {
 		state.isStarted[hold.Token] = true
 	}
+	for _, stop := range record.WorkerStops {
+		state.stopTimes[stop.Token] = stop.Time
+	}
 	return state
+}
+
+// mayBeUnused reports whether the last claim of returned, which has ended, may not have counted as an attempt.
+func (s *queueState) mayBeUnused(returned *item) bool {
+	stopTime, isStopped := s.stopTimes[returned.token]
+	return !s.isStarted[returned.token] || (isStopped && stopTime <= returned.worker.group.deletion.Time)
 }
 
 // applyJobEvents precedes the application of contenderEvents, which are of the same revision.
@@ -135,7 +148,7 @@ func (r *replay) applyClaim(worker *member) {
 		r.report(checkerClaims, "%+v has the job {%v}, which is no item of its queue", worker.Event, job)
 		return
 	}
-	canRepeatAttempt := claimed.worker != nil && !r.isStarted[claimed.token]
+	canRepeatAttempt := claimed.worker != nil && !claimed.isClaimed() && r.mayBeUnused(claimed)
 	isAttemptValid := job.Attempt == claimed.attempt+1 || (job.Attempt == claimed.attempt && canRepeatAttempt)
 	if claimed.isClaimed() || worker.Token <= claimed.token || !isAttemptValid || job.Attempt > MaxAttempts {
 		r.report(checkerClaims, "%+v with attempt %d cannot follow the claim of %+v",

@@ -76,6 +76,15 @@ type Record struct {
 	// Calls holds every call of the Coordination service by a Client.
 	Calls []Call
 	Holds []Hold
+	// WorkerStops has the last job of each worker of package client.
+	WorkerStops []WorkerStop
+}
+
+// WorkerStop says that the worker which had the claim with Token was not told to stop before Time.
+// A job that is released from then on was interrupted, and uses no attempt.
+type WorkerStop struct {
+	Token int64
+	Time  time.Duration
 }
 
 // Event is a watch event. A contender has a value if and only if Acquire created it.

@@ -29,6 +29,8 @@ var checkers = []struct {
 	{"watch-completeness", checkWatchCompleteness},
 	{"lock-exclusion", checkLockExclusion},
 	{"fencing", checkFencing},
+	{"tenures", checkTenures},
+	{"barrier-resets", checkBarrierResets},
 	{"orphaned-locks", checkOrphanedLocks},
 	{"late-break", checkLateBreaks},
 	{"early-expiry", checkEarlyExpiry},

@@ -73,6 +73,20 @@ func addLockRounds(history *History, change Change) {
 	}
 }
 
+// addTenures adds two holders, of which the first has the number 5, and fenced writes of values.
+func addTenures(history *History, secondNumber int64, values ...string) {
+	history.Tenures = []Tenure{{"f", 1, 5}, {"f", 2, secondNumber}}
+	for _, value := range values {
+		history.Changes = append(history.Changes, Change{Key: "f", Value: value})
+	}
+}
+
+// addBarrierUse adds a second use of the barrier b, whose last participant starts after 2 s, and a put of key.
+func addBarrierUse(history *History, key string, receiveTime time.Duration) {
+	history.BarrierUses = []BarrierUse{{Name: "b", Sequence: 2, SecondStart: 2 * second}}
+	history.Changes = append(history.Changes, Change{Key: getUseKey("b"), Value: "2"}, Change{Key: key, ReceiveTime: receiveTime})
+}
+
 func listFailedCheckers(history *History) (names []string) {
 	for _, violation := range CheckHistory(history) {
 		names = append(names, violation.Checker)
@@ -155,6 +169,14 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"fencing", "write after the loss", func(h *History) { h.Changes[8].Value = "5" }},
 		{"fencing", "store accepts an ex-holder", func(h *History) { h.Acquisitions[0].StaleWrite.IsAcceptedByStore = true }},
 		{"fencing", "resource accepts an ex-holder", func(h *History) { h.Acquisitions[0].StaleWrite.IsAcceptedByResource = true }},
+		{"tenures", "number does not grow", func(h *History) { addTenures(h, 5) }},
+		{"tenures", "write after the transfer", func(h *History) { addTenures(h, 6, "1", staleValue) }},
+		{"tenures", "late write", func(h *History) { addTenures(h, 6, "2", "1") }},
+		{"barrier-resets", "late arrival", func(h *History) { addBarrierUse(h, "b/arrived/0/1.0", 3*second) }},
+		{"barrier-resets", "early opening", func(h *History) { addBarrierUse(h, "b/open", second) }},
+		{"barrier-resets", "early return", func(h *History) {
+			h.BarrierUses = []BarrierUse{{FirstEnd: second, SecondStart: 2 * second}}
+		}},
 		{"early-expiry", "early deletion", func(h *History) { h.Changes[7].ReceiveTime = 12*second - 1 }},
 		{"early-expiry", "early refusal of a renewal", func(h *History) { h.Leases[0].NotFoundTime = 11 * second }},
 		{"late-expiry", "late deletion", func(h *History) { addWrites(h, 50, time.Millisecond) }},

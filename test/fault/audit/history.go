@@ -37,8 +37,11 @@ type History struct {
 	// Coordination and Primitives have no events, which are among Changes.
 	Coordination lockcheck.Record
 	Primitives   lockcheck.Record
-	Isolations   []Isolation
-	Grants       []Grant
+	// Tenures is in the order of the holders of each lock.
+	Tenures     []Tenure
+	BarrierUses []BarrierUse
+	Isolations  []Isolation
+	Grants      []Grant
 	// Denials describes the requests with valid credentials that were refused for their credentials.
 	Denials []string
 }
@@ -157,6 +160,30 @@ type Acquisition struct {
 	// StaleWrite is set if the holder paused until it had a successor, and then wrote.
 	StaleWrite *StaleWrite
 }
+
+// Tenure is one holder of a lock that is transferred. Its fenced writes put keys under Prefix, with Sequence as the value.
+// Those that it sends after its transfer has succeeded have staleValue.
+type Tenure struct {
+	Prefix string
+	// Sequence counts the holders of the lock, and Number is what this one would show an external resource.
+	Sequence int64
+	Number   int64
+}
+
+const staleValue = "stale"
+
+// BarrierUse is one use of a barrier of two participants, whose names start with Sequence and a dot. It begins with the
+// put of Sequence at getUseKey, whose transaction also resets the barrier.
+type BarrierUse struct {
+	Name     string
+	Sequence int64
+	// SecondStart is the time of the first call of the second participant.
+	SecondStart time.Duration
+	// FirstEnd is the time at which the first one learned of the opening, or 0.
+	FirstEnd time.Duration
+}
+
+func getUseKey(barrierName string) string { return barrierName + ".use" }
 
 // LockRound is one attempt to take a lock and release it. From End on, its worker knows of no lock whose key has Value.
 type LockRound struct {

@@ -116,6 +116,8 @@ func StartRecorder(config Config) (*Recorder, error) {
 	}
 	if err == nil && config.HasPrimitives {
 		err = r.startPrimitiveWorkers(workerContext)
+		r.startTenureWorkers(workerContext)
+		r.startBarrierResetWorkers(workerContext)
 	}
 	if err != nil {
 		r.Close()
@@ -337,7 +339,7 @@ func (r *Recorder) CheckCoverage() error {
 		maps.Copy(counts, r.CountLockOutcomes())
 	}
 	if r.config.HasPrimitives {
-		required = slices.Concat(required, libraryPrimitiveCounters, lockcheck.PrimitiveCases)
+		required = slices.Concat(required, libraryPrimitiveCounters, tenureCounters, barrierResetCounters, lockcheck.PrimitiveCases)
 		// The count takes seconds after a long run, so it must not hold the mutex. The workers only append.
 		var snapshot History
 		r.updateHistory(func(history *History) { snapshot = *history })

@@ -212,9 +212,19 @@ func (u libraryUser) runJobs(c *lockcheck.Client) {
 	}
 	for c.PauseClient() {
 		ctx, cancel := u.drawContext()
+		deadline, _ := ctx.Deadline()
+		stop := lockcheck.WorkerStop{Time: deadline.Sub(u.startTime)}
 		// Work always returns an error.
-		_ = work(ctx, func(ctx context.Context, job *client.Job) error { return u.runJob(ctx, c, job) })
+		_ = work(ctx, func(ctx context.Context, job *client.Job) error {
+			stop.Token = job.Token
+			return u.runJob(ctx, c, job)
+		})
 		cancel()
+		if u.ctx.Err() != nil {
+			// The workload has ended at an unknown time.
+			stop.Time = 0
+		}
+		u.UpdateRecord(func(record *lockcheck.Record) { record.WorkerStops = append(record.WorkerStops, stop) })
 	}
 }
 
