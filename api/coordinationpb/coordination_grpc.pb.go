@@ -78,6 +78,7 @@ type CoordinationClient interface {
 	Proclaim(ctx context.Context, in *ProclaimRequest, opts ...grpc.CallOption) (*ProclaimResponse, error)
 	// Transfer moves a contender to another lease. It keeps its key, its position and its token. It writes the key of
 	// each member of its group, even for the same lease, so no fence on an earlier mod revision holds afterwards.
+	// A successor that does not check loss_revision must adopt the contender by repeating the call that created it.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
 	// Break takes a lock from its holder. It also needs read and write permission for the key NAME.
 	Break(ctx context.Context, in *BreakRequest, opts ...grpc.CallOption) (*BreakResponse, error)
@@ -325,6 +326,7 @@ type CoordinationServer interface {
 	Proclaim(context.Context, *ProclaimRequest) (*ProclaimResponse, error)
 	// Transfer moves a contender to another lease. It keeps its key, its position and its token. It writes the key of
 	// each member of its group, even for the same lease, so no fence on an earlier mod revision holds afterwards.
+	// A successor that does not check loss_revision must adopt the contender by repeating the call that created it.
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
 	// Break takes a lock from its holder. It also needs read and write permission for the key NAME.
 	Break(context.Context, *BreakRequest) (*BreakResponse, error)

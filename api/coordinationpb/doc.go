@@ -63,8 +63,8 @@
 //     those. A transaction on the key's create revision works for all.
 //   - Leader and Observe report the oldest contender if it is granted, although others may hold the name too. Keep
 //     shares off an election's name.
-//   - Do not use a share's lease for etcd's `concurrency` package on the same name, which would take that key for its
-//     own lock.
+//   - etcd's `concurrency` package fails with FailedPrecondition on a lease that has a share of the same name, because
+//     it would take that key for its own lock. So it does for a worker's key, and for one that has left the lease.
 //
 // # Several locks at once
 //
@@ -73,9 +73,8 @@
 // Groups cannot deadlock unless a holder waits for more. A waiting group keeps its position and its share in each
 // queue.
 //
-// The rest of a group follows in later revisions, at up to about 128 keys per millisecond, if one write ends over 1,024
-// further members, or deletes one member and puts another. Where that matters, fence with the key of the name that you
-// write.
+// A write fails with REASON_LIMIT_REACHED if it would have to delete over 1,024 members outside of its ranges, and with
+// REASON_LOCK_IN_USE if it deletes one member and puts another.
 //
 // Acquire for a name that the lease has through a group fails with REASON_KEY_EXISTS. A repeated AcquireAll or
 // AcquireAny returns the existing contenders.
@@ -86,7 +85,7 @@
 // and no try-lock goes to the oldest waiter of all its sets, so Acquire has priority. The grant creates NAME/<lease>
 // and sets the waiter's value to NAME, in one revision, which is the token. The two are then a group. Wait returns the
 // new contender as `holder`. A waiter is deleted instead if that key exists as data, or its lease is unrenewable. While
-// over 100 grants are pending, only_if_free can fail although a name is free.
+// older waiters have yet to take the free names, only_if_free fails with etcd's "too many requests": repeat it.
 //
 // The cluster stores a set once, while it has a waiter or a holder. For a large set, send set_id, and the names after
 // REASON_UNKNOWN_NAME_SET.
@@ -108,8 +107,9 @@
 //   - Any other. Notice: Its lease becomes unrenewable: renewals return TTL 0. If the lease has unrelated keys, that
 //     needs `force`. Its key is deleted: When the lease is revoked or expires.
 //
-// A contender that a put has moved to another lease, or that etcd's `concurrency` package has taken, counts as any
-// other. If that happens after the mark and its lease has unrelated keys, break it again with `force`.
+// A contender counts as any other if a put has moved it or a member of its group to another lease, if etcd's
+// `concurrency` package has taken it, or if a call without checks_loss_revision has returned it, as to the successor
+// of a transfer. If that happens after the mark and its lease has unrelated keys, break it again with `force`.
 //
 // With `immediately` (--now) the key is deleted at once, and only fencing stops the old holder. A holder without a
 // lease can be broken only that way.

@@ -43,24 +43,23 @@ func (s *Service) handleWait(flushQueue *rpc.FlushQueue, call rpc.Call, message 
 			call.Fail(flushQueue, err)
 		default:
 			header = copyHeader(header, max(header.Revision, w.grantRevision))
-			if isAnyWaiterKey(w.key) {
-				go s.replyWithHolder(w, header)
+			if _, mayBeJob := wire.DecodeJob(w.grantedValue); mayBeJob || isAnyWaiterKey(w.key) {
+				go s.replyWithDetails(w, header)
 				return
 			}
-			call.Reply(flushQueue, encodeWaitResponse(w, header, nil))
+			call.Reply(flushQueue, encodeWaitResponse(w, header, grantDetails{}))
 		}
 	}
 	w.beginWaiting(flushQueue, request.Token, 0, nil)
 }
 
-// encodeWaitResponse returns the WaitResponse of w. holder is nil unless w is of AcquireAny.
-func encodeWaitResponse(w *waiter, header *etcdserverpb.ResponseHeader, holder *coordinationpb.Contender) []byte {
+func encodeWaitResponse(w *waiter, header *etcdserverpb.ResponseHeader, details grantDetails) []byte {
 	// WaitResponse has the same encoding.
 	encoded, _ := proto.Marshal(&etcdserverpb.PutResponse{Header: header})
-	if _, isJob := wire.DecodeJob(w.grantedValue); isJob && holder == nil {
+	if details.hasJob {
 		encoded = wire.AppendBytes(encoded, wire.WaitJobField, w.grantedValue)
 	}
-	response := &coordinationpb.WaitResponse{Holder: holder, ModRevision: w.grantRevision}
+	response := &coordinationpb.WaitResponse{Holder: details.holder, ModRevision: w.grantRevision}
 	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, response)
 	return encoded
 }

@@ -3,6 +3,7 @@ package lock
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,14 +21,22 @@ const holderReadTimeout = 10 * time.Second
 // isAnyWaiterKey holds for the key of each contender of AcquireAny. Any other contender may have such a key too.
 func isAnyWaiterKey(key []byte) bool { return bytes.Contains(key, []byte("/any-")) }
 
-// replyWithHolder answers the Wait call of a granted contender for whose key isAnyWaiterKey holds.
-func (s *Service) replyWithHolder(w *waiter, header *etcdserverpb.ResponseHeader) {
+// grantDetails is what depends on the form of a contender, which neither its key nor its value proves.
+type grantDetails struct {
+	// hasJob means that the contender is a worker, whose value is its job.
+	hasJob bool
+	// holder is nil unless the contender is of AcquireAny.
+	holder *coordinationpb.Contender
+}
+
+// replyWithDetails answers the Wait call of a granted contender that may be a worker or of AcquireAny.
+func (s *Service) replyWithDetails(w *waiter, header *etcdserverpb.ResponseHeader) {
 	ctx, cancel := context.WithTimeout(rpc.WithCallInfo(context.Background(), w.info), holderReadTimeout)
 	defer cancel()
-	holder, err := s.findGrantedHolder(ctx, w)
+	details, err := s.readGrantDetails(ctx, w)
 	for outcome.IsOverload(err) && ctx.Err() == nil {
 		clock.SleepUnlessDone(ctx, retryInterval)
-		holder, err = s.findGrantedHolder(ctx, w)
+		details, err = s.readGrantDetails(ctx, w)
 	}
 	var flushQueue rpc.FlushQueue
 	defer flushQueue.Flush()
@@ -35,43 +44,40 @@ func (s *Service) replyWithHolder(w *waiter, header *etcdserverpb.ResponseHeader
 		w.call.Fail(&flushQueue, err)
 		return
 	}
-	w.call.Reply(&flushQueue, encodeWaitResponse(w, header, holder))
+	w.call.Reply(&flushQueue, encodeWaitResponse(w, header, details))
 }
 
-// findGrantedHolder returns the contender that the grant of w has created, or nil if w is not of AcquireAny.
-func (s *Service) findGrantedHolder(ctx context.Context, w *waiter) (*coordinationpb.Contender, error) {
-	current, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: w.key})
+func (s *Service) readGrantDetails(ctx context.Context, w *waiter) (details grantDetails, err error) {
+	granted, err := s.findContender(ctx, []byte(layout.ParseName(w.key)), w, func(contender *coordinationpb.Contender) bool {
+		return contender.Token == w.token && bytes.Equal(contender.Key, w.key)
+	})
 	if err != nil {
-		return nil, err
+		return details, err
 	}
-	if len(current.Kvs) == 0 || current.Kvs[0].CreateRevision != w.token {
-		return nil, newLostError(w)
-	}
-	client := coordinationpb.NewCoordinationClient(s.conn)
-	request := &coordinationpb.ListContendersRequest{Name: []byte(layout.ParseName(w.key)), Lease: current.Kvs[0].Lease}
-	waiters, err := client.ListContenders(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	for _, waiter := range waiters.Contenders {
-		if waiter.Token != w.token {
-			continue
-		}
-		if waiter.Form != coordinationpb.ContenderForm_CONTENDER_FORM_ANY_WAITER {
-			return nil, nil //nolint:nilnil // The response has no holder.
-		}
-		request.Name = waiter.Value
-		holders, err := client.ListContenders(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, holder := range holders.Contenders {
+	details.hasJob = granted.Form == coordinationpb.ContenderForm_CONTENDER_FORM_WORKER
+	if granted.Form == coordinationpb.ContenderForm_CONTENDER_FORM_ANY_WAITER {
+		details.holder, err = s.findContender(ctx, w.grantedValue, w, func(holder *coordinationpb.Contender) bool {
 			// The holder was created at the grant, which is no later than the waiter's last change.
-			if holder.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED && holder.GroupSize == 2 &&
-				holder.Token >= waiter.Token && holder.Token <= waiter.ModRevision {
-				return holder, nil
-			}
-		}
+			return holder.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED && holder.GroupSize == 2 &&
+				holder.Token >= granted.Token && holder.Token <= granted.ModRevision
+		})
+	}
+	return details, err
+}
+
+// findContender returns the contender of name on the lease of w that isMatch selects. Without one, w is lost.
+func (s *Service) findContender(
+	ctx context.Context, name []byte, w *waiter, isMatch func(*coordinationpb.Contender) bool,
+) (*coordinationpb.Contender, error) {
+	// The waiter already has its own value, which may be a large job.
+	omitsValues := layout.Name(name) == layout.ParseName(w.key)
+	request := &coordinationpb.ListContendersRequest{Name: name, Lease: w.grantedLease, OmitValues: omitsValues}
+	listing, err := coordinationpb.NewCoordinationClient(s.conn).ListContenders(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(listing.Contenders, isMatch); index >= 0 {
+		return listing.Contenders[index], nil
 	}
 	return nil, newLostError(w)
 }

@@ -81,7 +81,8 @@ type waiter struct {
 	isGranted, needsRead bool
 	// grantRevision is the mod revision of the last event or read which showed the grant. It may follow header.
 	grantRevision int64
-	// grantedValue is the value of the granted key, if needsValue is set.
+	// grantedLease is the lease of the granted key, and grantedValue its value, if needsValue is set.
+	grantedLease int64
 	grantedValue []byte
 	// confirmationDeadline is the boot time until which the latest read confirms a grant.
 	confirmationDeadline time.Duration
@@ -259,6 +260,7 @@ func (w *waiter) recordReadLocked(response *etcdserverpb.RangeResponse, deadline
 	case state == kv.ContenderGranted:
 		// This read followed the grant, so its age does not matter.
 		w.isGranted = true
+		w.grantedLease = current.Lease
 		w.grantedValue = current.Value
 		w.grantRevision = max(w.grantRevision, current.ModRevision)
 		w.confirmationDeadline = math.MaxInt64
@@ -317,6 +319,7 @@ func (w *waiter) recordEventLocked(current *mvccpb.KeyValue) {
 	case isIntact && state == kv.ContenderWaiting:
 	case isIntact && state == kv.ContenderGranted:
 		w.isGranted = true
+		w.grantedLease = current.Lease
 		w.grantedValue = current.Value
 		w.grantRevision = current.ModRevision
 	default:

@@ -3,6 +3,7 @@ package coord
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/google/btree"
@@ -15,6 +16,9 @@ import (
 type Group struct {
 	// Members never changes, because a Snapshot shares it.
 	Members []Position
+	// lowestKey and highestKey are those of Members.
+	lowestKey  []byte
+	highestKey []byte
 	// admittedCount counts the members in the table that have Origin.IsAdmitted.
 	admittedCount int
 	isRemoved     bool
@@ -63,6 +67,12 @@ func (g *Groups) addGroup(members []Position) *Group {
 	group := &Group{Members: members}
 	g.byteCount += group.getBytes()
 	for _, position := range members {
+		if group.lowestKey == nil || bytes.Compare(position.Key, group.lowestKey) < 0 {
+			group.lowestKey = position.Key
+		}
+		if bytes.Compare(position.Key, group.highestKey) > 0 {
+			group.highestKey = position.Key
+		}
 		member := Member{position, group}
 		g.members.ReplaceOrInsert(member)
 		g.hash += member.computeHash()
@@ -112,6 +122,29 @@ func (g *Groups) ListMembers(key, end []byte, maxCount int) (members []Member) {
 		return true
 	})
 	return members
+}
+
+// ScanSplitGroups yields one member in a range in etcd's convention for each group that also has one outside of it.
+func (g *Groups) ScanSplitGroups(key, end []byte) iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		first, _ := g.members.Min()
+		last, _ := g.members.Max()
+		if g.IsEmpty() || (kv.IsKeyInRange(first.Key, key, end) && kv.IsKeyInRange(last.Key, key, end)) {
+			return
+		}
+		visited := map[*Group]bool{}
+		g.members.AscendGreaterOrEqual(Member{Position: Position{Key: key}}, func(member Member) bool {
+			if !kv.IsKeyInRange(member.Key, key, end) {
+				return false
+			}
+			group := member.Group
+			if visited[group] || (kv.IsKeyInRange(group.lowestKey, key, end) && kv.IsKeyInRange(group.highestKey, key, end)) {
+				return true
+			}
+			visited[group] = true
+			return yield(member)
+		})
+	}
 }
 
 // NeedsSweep reports whether FindUnswept may be called.

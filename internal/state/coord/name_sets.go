@@ -99,23 +99,30 @@ func (s *NameSet) markRange(start, end int) {
 // FindFreeName returns the first name for which isFree holds, in a cyclic order whose start seed selects, or nil.
 // It calls isFree only for the names that were marked since they were last found in use.
 func (s *NameSet) FindFreeName(seed int64, isFree func(name []byte) bool) []byte {
-	const multiplier = 0x9e3779b97f4a7c15
-	start, _ := bits.Mul64(uint64(seed)*multiplier, uint64(len(s.Names)))
-	if name := s.findFreeFrom(int(start), isFree); name != nil {
-		return name
-	}
-	return s.findFreeFrom(0, isFree)
+	return s.FindFreeNameExcept(seed, isFree, nil)
 }
 
-func (s *NameSet) findFreeFrom(start int, isFree func(name []byte) bool) []byte {
+// FindFreeNameExcept is FindFreeName, but skips the free names for which isSkipped holds, unless that is nil.
+func (s *NameSet) FindFreeNameExcept(seed int64, isFree, isSkipped func(name []byte) bool) []byte {
+	const multiplier = 0x9e3779b97f4a7c15
+	start, _ := bits.Mul64(uint64(seed)*multiplier, uint64(len(s.Names)))
+	if name := s.findFreeFrom(int(start), isFree, isSkipped); name != nil {
+		return name
+	}
+	return s.findFreeFrom(0, isFree, isSkipped)
+}
+
+func (s *NameSet) findFreeFrom(start int, isFree, isSkipped func(name []byte) bool) []byte {
 	mask := ^uint64(0) << (start % 64)
 	for wordIndex := start / 64; wordIndex < len(s.candidates); wordIndex++ {
 		for word := s.candidates[wordIndex] & mask; word != 0; word &= word - 1 {
 			bit := bits.TrailingZeros64(word)
-			if name := s.Names[wordIndex*64+bit]; isFree(name) {
+			switch name := s.Names[wordIndex*64+bit]; {
+			case !isFree(name):
+				s.candidates[wordIndex] &^= 1 << bit
+			case isSkipped == nil || !isSkipped(name):
 				return name
 			}
-			s.candidates[wordIndex] &^= 1 << bit
 		}
 		mask = ^uint64(0)
 	}

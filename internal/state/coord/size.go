@@ -10,7 +10,7 @@ const (
 	leaseListBytes = 64
 	// memberBytes covers an element of Group.Members, and groupBytes the rest of a Group.
 	memberBytes = 128
-	groupBytes  = 48
+	groupBytes  = 96
 )
 
 // getBytes counts the key and the user twice, because an image has them too.

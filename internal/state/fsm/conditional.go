@@ -36,7 +36,9 @@ func (m *Machine) applyConditionalWrite(c *command.Decoded) error {
 func (e *executor) planConditionalWrite(c *command.Decoded, key []byte) (wire.OperationKind, error) {
 	compare := wire.Compare{Target: pb.Compare_CompareTarget(c.Condition.Target), Result: pb.Compare_CompareResult(c.Condition.Result), Number: c.Condition.Number}
 	if c.Kind == command.KindPut && c.Condition.ReadsOnFailure {
-		e.adoptContender(&compare, &c.Put)
+		if err := e.adoptContender(&compare, &c.Put); err != nil {
+			return 0, err
+		}
 	}
 	current, _ := e.transaction.Get(key)
 	switch isSuccess := e.chargeCost(keyCompareCost) && matchesCompare(&compare, &current); {

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/command"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -57,14 +58,16 @@ func (m *Machine) retainContenders(contenders []kv.KeyValue) {
 
 // adoptContender precedes a permitted transaction that executes put if compare holds, and otherwise reads its key. With that, etcd's concurrency
 // package creates or takes the key of its lease, which gets kv.ClientCreatorID. If a Lock or Campaign call owns the key, that takes another write.
-func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
+func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) error {
 	if compare.Target != pb.Compare_CREATE || compare.Result != pb.Compare_EQUAL || compare.Number != 0 || put.Lease == 0 {
-		return
+		return nil
 	}
 	// No put records a kv.CreatorID before VersionContenders.
 	switch current, isFound := e.transaction.Get(put.Key); {
 	case !isFound && kv.IsContenderKey(kv.GetQueuePrefix(put.Key), put.Key, put.Lease):
 		put.CreatorID = kv.ClientCreatorID
+	case e.machine.isForeignContender(&current, put.Lease):
+		return NewForeignKeyError(put.Key)
 	case current.ContenderState != 0 && current.CreatorID == 0 && current.Lease == put.Lease:
 		e.machine.shareContender(e.machine.locks.Find(&current))
 	case current.CreatorID != 0 && current.CreatorID != kv.ClientCreatorID && current.Lease == put.Lease:
@@ -72,6 +75,19 @@ func (e *executor) adoptContender(compare *wire.Compare, put *wire.PutRequest) {
 		e.transaction.Commit()
 		e.transaction = e.machine.store.Begin()
 	}
+	return nil
+}
+
+// isForeignContender reports whether etcd's concurrency package would take record, which may be absent, for the
+// exclusive lock of leaseID, although another lease can hold that name through it or beside it.
+func (m *Machine) isForeignContender(record *kv.KeyValue, leaseID int64) bool {
+	if record.ContenderState == 0 || m.GetVersion() < VersionTenures ||
+		!kv.IsContenderKey(kv.GetQueuePrefix(record.Key), record.Key, leaseID) {
+		return false
+	}
+	contender := m.locks.Find(record)
+	return record.Lease != leaseID || !contender.Share.IsExclusive() ||
+		contender.Form == coord.FormWorker || contender.Form == coord.FormAnyWaiter
 }
 
 // isPutOrRead reports whether request compares one key, and starts its branches with a put and a plain read of that key.

@@ -46,12 +46,15 @@ func (m *Machine) applyAcquireAny(c *command.Decoded) (proto.Message, error) {
 	}
 	previousRevision := m.store.GetRevision()
 	waiter, record := m.findContender(coord.FormatKey(set.QueueName, request.Lease))
-	if record.Version == 0 {
+	switch {
+	case record.Version == 0:
 		origin := coord.Origin{Form: coord.FormAnyWaiter, User: string(c.Name), ChecksLoss: request.ChecksLossRevision}
 		origin.Set = set
 		waiter, err = m.createAnyWaiter(&request, origin)
-	} else if waiter == nil || waiter.Set != set || waiter.Lease != request.Lease {
+	case waiter == nil || waiter.Set != set || waiter.Lease != request.Lease:
 		err = errKeyExists
+	default:
+		waiter = m.reuseContender(waiter, request.ChecksLossRevision)
 	}
 	if err != nil {
 		return nil, err
@@ -153,21 +156,12 @@ func (m *Machine) createAnyWaiter(request *wire.AcquireAnyRequest, origin coord.
 			return nil, err
 		}
 	}
-	var name []byte
-	first := m.findFirstContender(set.QueueName)
-	if first == nil || (first.Set != nil && m.findFirstUnadmitted(first) == nil) {
-		name = set.FindFreeName(m.store.GetRevision()+1, m.isUnused)
-	}
-	if name != nil && m.findLongestAnyWaiter(name) != nil {
-		// The grant of an older waiter of another set is in the backlog.
-		name = nil
-		m.touchName(set.QueueName)
-	}
+	name := m.findNameForNewWaiter(set)
 	waiterKey := coord.FormatKey(set.QueueName, request.Lease)
 	put := wire.PutRequest{Key: waiterKey, Value: request.Value, Lease: request.Lease}
 	if name == nil {
 		if request.IsOnlyIfFree {
-			return nil, nil //nolint:nilnil // The response has no contender.
+			return nil, m.checkNoPendingGrant(set)
 		}
 		return m.createContender(&put, origin, kv.ContenderWaiting)
 	}
@@ -182,6 +176,38 @@ func (m *Machine) createAnyWaiter(request *wire.AcquireAnyRequest, origin coord.
 		return nil, err
 	}
 	return members[1], nil
+}
+
+// findNameForNewWaiter returns a free name of set that no older waiter may get, or nil.
+func (m *Machine) findNameForNewWaiter(set *coord.NameSet) []byte {
+	if first := m.findFirstContender(set.QueueName); first != nil && (first.Set == nil || m.findFirstUnadmitted(first) != nil) {
+		return nil
+	}
+	seed := m.store.GetRevision() + 1
+	name := set.FindFreeName(seed, m.isUnused)
+	if name == nil || !m.isAwaited(name) {
+		return name
+	}
+	// The grant of an older waiter of another set is in the backlog.
+	m.touchName(set.QueueName)
+	if m.GetVersion() < VersionTenures {
+		return nil
+	}
+	return set.FindFreeNameExcept(seed, m.isUnused, m.isAwaited)
+}
+
+func (m *Machine) isAwaited(name []byte) bool { return m.findLongestAnyWaiter(name) != nil }
+
+// checkNoPendingGrant refuses to report that set has no free name while older waiters have yet to take theirs, because
+// they may leave one. The caller repeats the request.
+func (m *Machine) checkNoPendingGrant(set *coord.NameSet) error {
+	if m.GetVersion() < VersionTenures {
+		return nil
+	}
+	if name := set.FindFreeName(m.store.GetRevision()+1, m.isUnused); name != nil && m.isAwaited(name) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return nil
 }
 
 func deriveHolderOrigin(waiter coord.Origin) coord.Origin {

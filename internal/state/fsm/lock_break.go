@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -44,19 +45,54 @@ func (m *Machine) applyBreak(request *coordinationpb.BreakRequest) (proto.Messag
 		deadline = contender.BreakDeadline
 	case record.Lease == 0:
 		return nil, errHolderHasNoLease
-	case contender != nil && contender.ObservesMark():
+	case contender != nil && m.isMarkObserved(contender):
 		deadline = m.markContender(contender)
 	default:
-		target := m.leases.Find(record.Lease)
-		if err := m.checkOtherKeys(target, m.listLockKeys(contender, record.Key), request.Force); err != nil {
+		if err := m.endRenewals(contender, &record, request.Force); err != nil {
 			return nil, err
 		}
-		m.leases.SetFlag(target, lease.FlagUnrenewable)
-		deadline = target.Deadline
+		deadline = m.leases.Find(record.Lease).Deadline
 	}
 	m.appliedBreak = request
 	notice := max(deadline-m.GetLogTime(), 0).Round(time.Millisecond)
 	return &coordinationpb.BreakResponse{Holder: holder, NoticeMilliseconds: notice.Milliseconds()}, nil
+}
+
+// listNotifiedMembers returns the contenders whose clients a break of contender must reach.
+func (m *Machine) listNotifiedMembers(contender *coord.Contender) []*coord.Contender {
+	if m.GetVersion() < VersionTenures {
+		return []*coord.Contender{contender}
+	}
+	members, _ := m.listMembers(contender)
+	return members
+}
+
+func (m *Machine) isMarkObserved(contender *coord.Contender) bool {
+	missesMark := func(member *coord.Contender) bool { return !member.ObservesMark() }
+	return !slices.ContainsFunc(m.listNotifiedMembers(contender), missesMark)
+}
+
+// endRenewals makes the lease of holder unrenewable, and each other one to which a put has moved a member of its group.
+// contender is nil for a try-lock.
+func (m *Machine) endRenewals(contender *coord.Contender, holder *kv.KeyValue, isForced bool) error {
+	leaseIDs := []int64{holder.Lease}
+	if contender != nil {
+		for _, member := range m.listNotifiedMembers(contender) {
+			if member.Lease != 0 && !slices.Contains(leaseIDs, member.Lease) {
+				leaseIDs = append(leaseIDs, member.Lease)
+			}
+		}
+	}
+	lockKeys := m.listLockKeys(contender, holder.Key)
+	for _, leaseID := range leaseIDs {
+		if err := m.checkOtherKeys(m.leases.Find(leaseID), lockKeys, isForced); err != nil {
+			return err
+		}
+	}
+	for _, leaseID := range leaseIDs {
+		m.leases.SetFlag(m.leases.Find(leaseID), lease.FlagUnrenewable)
+	}
+	return nil
 }
 
 // findHolder returns the key that holds name with token, which is absent if there is none. For a try-lock,
@@ -176,4 +212,16 @@ func (m *Machine) shareContender(contender *coord.Contender) {
 	if origin != contender.Origin {
 		m.replaceOrigin(contender, origin)
 	}
+}
+
+// reuseContender precedes a response with an existing contender, which it may replace. After a transfer, the caller
+// is not its creator, and may not check the loss revision.
+func (m *Machine) reuseContender(contender *coord.Contender, checksLoss bool) *coord.Contender {
+	// The response shows an existing mark.
+	if checksLoss || !contender.ObservesMark() || contender.BreakDeadline != 0 || m.GetVersion() < VersionTenures {
+		return contender
+	}
+	origin := contender.Origin
+	origin.IsShared = true
+	return m.replaceOrigin(contender, origin)
 }

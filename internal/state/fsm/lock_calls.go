@@ -96,6 +96,9 @@ func (m *Machine) applyJoin(c *command.Decoded, request *lockcallpb.JoinRequest)
 	contender, record := m.findContender(put.Key)
 	var err error
 	if record.Version == 0 {
+		if err := m.checkNotQueue(request.Name); err != nil && m.GetVersion() >= VersionTenures {
+			return nil, err
+		}
 		origin := coord.Origin{Form: coord.FormServiceCall, User: string(c.Name)}
 		contender, err = m.createContender(&put, origin, m.getInitialState(request.Name, &origin))
 	} else {

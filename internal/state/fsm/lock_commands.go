@@ -198,7 +198,7 @@ func (m *Machine) findOrCreateAcquired(c *command.Decoded) (*coord.Contender, er
 	case existing.Share != share:
 		return nil, errOtherShare
 	default:
-		return existing, nil
+		return m.reuseContender(existing, request.ChecksLossRevision), nil
 	}
 	if err := cmp.Or(m.checkDefinition(request.Name, share), m.checkRestoreDelay()); err != nil {
 		return nil, err

@@ -16,8 +16,8 @@ import (
 
 // This file applies AcquireAll, and keeps the members of a group together. See journal/shares-and-groups.md.
 
-// maxCascadeCost limits the deletions that one revision adds to end groups, to about 1,000. The sweep ends the
-// remaining groups. It determines how entries apply.
+// maxCascadeCost limits the deletions that one revision adds to end groups before VersionTenures, to about 1,000.
+// The sweep ends the remaining groups. It determines how entries apply.
 const maxCascadeCost = 1024 * (contenderCost + operationCost)
 
 func (m *Machine) applyAcquireAll(c *command.Decoded) (proto.Message, error) {
@@ -42,6 +42,8 @@ func (m *Machine) applyAcquireAll(c *command.Decoded) (proto.Message, error) {
 		if members, err = m.createGroup(request, shares, origin); err != nil {
 			return nil, err
 		}
+	} else {
+		members[0] = m.reuseContender(members[0], request.ChecksLossRevision)
 	}
 	m.raiseEpoch(target, request.Epoch)
 	response := new(coordinationpb.AcquireAllResponse)

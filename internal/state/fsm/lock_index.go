@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -304,7 +305,12 @@ func (m *Machine) deleteForgottenKey(transaction *mvcc.Transaction, key []byte) 
 // commitWrite commits a transaction that may have deleted keys, with the groups and the guards of the
 // contenders among them.
 func (m *Machine) commitWrite(transaction *mvcc.Transaction) (revision int64) {
-	for remainingCost := maxCascadeCost; len(m.deletedMembers) > 0 || len(m.deletedHolderKeys) > 0; {
+	remainingCost := maxCascadeCost
+	if m.GetVersion() >= VersionTenures {
+		// lockEffects has bounded the groups that a delete splits. Those of an ended lease cannot be refused.
+		remainingCost = math.MaxInt64
+	}
+	for len(m.deletedMembers) > 0 || len(m.deletedHolderKeys) > 0 {
 		remainingCost -= m.endGroups(transaction, remainingCost)
 		m.deleteGuards(transaction)
 	}

@@ -161,6 +161,10 @@ func (r *lockReference) tryLock(put *pb.PutRequest) string {
 	if r.keys[key] == nil {
 		return r.putKey(key, string(put.Value), put.Lease)
 	}
+	if stored := r.keys[key]; stored.state != 0 && put.Lease != 0 && stored.leaseID != put.Lease &&
+		strings.HasSuffix(key, fmt.Sprintf("/%x", put.Lease)) {
+		return "FailedPrecondition"
+	}
 	if put.Lease != 0 && r.keys[key].leaseID == put.Lease {
 		r.shareKey(key)
 	}
@@ -250,6 +254,13 @@ func (r *lockReference) acquireLock(request *coordinationpb.AcquireRequest) stri
 	isOwn := func(other string) bool { return r.keys[other].state != 0 && r.keys[other].leaseID == request.Lease }
 	switch {
 	case slices.ContainsFunc(queue, isOwn):
+		ownKey := key
+		if !slices.Contains(queue, key) || !isOwn(key) {
+			ownKey = queue[slices.IndexFunc(queue, isOwn)]
+		}
+		if own := r.keys[ownKey]; own.breakDeadline == 0 && !request.ChecksLossRevision {
+			own.observesMark = false
+		}
 	case r.keys[key] != nil:
 		return "REASON_KEY_EXISTS"
 	case !request.OnlyIfFree || (len(queue) == 0 && r.getLeaseID(name) == 0):

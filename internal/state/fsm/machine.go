@@ -142,6 +142,7 @@ type Machine struct {
 	deletedHolderKeys [][]byte
 	// deletedMembers lists the contenders whose group the open transaction must end.
 	deletedMembers []coord.Member
+	lockEffects    lockEffects
 }
 
 // New returns an empty machine.

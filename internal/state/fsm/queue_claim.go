@@ -110,7 +110,7 @@ func (m *Machine) applyClaim(c *command.Decoded) error {
 	put := m.buildWorkerPut(&request)
 	switch existing, record := m.findLeaseWorker(put.Key, request.Lease); {
 	case existing != nil:
-		m.appendWorker(existing.Key)
+		m.appendWorker(m.reuseContender(existing, request.ChecksLossRevision).Key)
 	case record.Version != 0:
 		return cmp.Or(m.checkQueueDefinition(request.Name), errWorkerKeyExists)
 	default:

@@ -43,7 +43,9 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 		e.createGuards(request, request)
 	}
 	if e.transaction != nil && isPutOrRead(request) {
-		e.adoptContender(&request.Compares[0], &request.Success[0].Put)
+		if err := e.adoptContender(&request.Compares[0], &request.Success[0].Put); err != nil {
+			return err
+		}
 		source = e.transaction
 	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
@@ -54,6 +56,9 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 	}
 	if e.transaction != nil {
 		e.endPlanning()
+		if err == nil {
+			err = e.machine.checkTxnLockEffects(request)
+		}
 	}
 	if err != nil {
 		return err

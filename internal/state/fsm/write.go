@@ -40,6 +40,9 @@ func (m *Machine) applyDelete(c *command.Decoded) error {
 	if err := m.checkSplitQueues(request); err != nil {
 		return err
 	}
+	if err := m.checkDeleteLockEffects(request); err != nil {
+		return err
+	}
 	e.executeDelete(request)
 	e.appendHeader(m.commitWrite(e.transaction))
 	return nil
