@@ -4,13 +4,15 @@ ARG VERSION=dev
 WORKDIR /source
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X quorate/internal/platform/version.release=$VERSION" -o /quorate ./cmd/quorate \
-    && mkdir -m 0700 /data
+    && mkdir -m 0700 /data /temporary
 
 FROM scratch
 # An archive in a bucket needs the public CAs.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /quorate /usr/local/bin/quorate
 COPY --from=build --chown=65532:65532 /data /var/lib/quorate
+# `quorate undo` keeps its plan there.
+COPY --from=build --chown=65532:65532 /temporary /tmp
 USER 65532:65532
 ENV QUORATE_DATA_DIR=/var/lib/quorate
 VOLUME /var/lib/quorate

@@ -18,7 +18,7 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 | A missing last segment | `head.json` holds a lower bound of the end | Listing alone cannot notice it |
 | A missing `head.json` | An error, because the archiver creates it before the first segment | Taking it for a new archive, as at first: a restore then silently lost the segments that had gone with it. An older copy of the head still hides their loss |
 | A gap | A segment without entries. The log continues at once, and a base follows beside it | Base first: if its upload outlasts the WAL, the archiver never catches up |
-| Times | The archiver's clock, minus the log time since the entry | The time of arrival, which is wrong by the whole downtime of an archiver |
+| Times | The archiver's clock, minus the log time since the entry. [Bounds from read barriers](archive-time-bounds.md) have replaced that | The time of arrival, which is wrong by the whole downtime of an archiver |
 | Promotion | A Unix socket in the data directory, as for `trust-disk` | An RPC, which needs auth before the cluster exists |
 
 **Secrets.** A backup omits the signing key, the write sessions and the lock calls. Replay needs the last two: without a session, each write of a proxy would be refused.

@@ -127,7 +127,11 @@ spec:
             - {name: data, mountPath: /var/lib/quorate}
             - {name: witness, mountPath: /run/witness}
             - {name: certificates, mountPath: /run/certificates, readOnly: true}
+            # `quorate undo` keeps its plan there.
+            - {name: temporary, mountPath: /tmp}
       volumes:
+        - name: temporary
+          emptyDir: {}
         # The node's /run is a tmpfs, so the witness outlives the pod but not a reboot.
         - name: witness
           hostPath: {path: /run/quorate-witness, type: DirectoryOrCreate}

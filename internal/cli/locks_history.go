@@ -40,6 +40,7 @@ type tenureJSON struct {
 	BeginTime       time.Time         `json:"begin"`
 	HasEarlierBegin bool              `json:"began_earlier,omitempty"`
 	EndTime         time.Time         `json:"end,omitzero"`
+	HasLateTime     bool              `json:"times_may_be_late,omitempty"`
 	Reason          archive.EndReason `json:"reason"`
 	EndUserName     string            `json:"ended_by,omitempty"`
 }
@@ -80,7 +81,7 @@ func convertTenures(tenures []*archive.Tenure) []tenureJSON {
 			Key: quoteUnprintable(tenure.Key), FencingToken: tenure.Token, Lease: formatLease(tenure.Lease),
 			UserName: tenure.UserName, BeginTime: tenure.BeginTime, HasEarlierBegin: tenure.HasEarlierBegin,
 			EndTime: tenure.EndTime, Reason: tenure.Reason, EndUserName: tenure.EndUserName,
-			FormerOwner: quoteUnprintable(tenure.FormerOwner),
+			FormerOwner: quoteUnprintable(tenure.FormerOwner), HasLateTime: tenure.HasLateTime,
 		}
 		converted[index].Owner, converted[index].OwnerBase64 = selectEncoding(tenure.Owner)
 	}
@@ -100,6 +101,9 @@ func printTenures(output io.Writer, tenures []*archive.Tenure) error {
 			if tenure.EndUserName != "" && tenure.EndUserName != tenure.UserName {
 				reason += " by " + quoteUnprintable([]byte(tenure.EndUserName))
 			}
+		}
+		if tenure.HasLateTime {
+			reason += " (times may be late)"
 		}
 		owner := quoteUnprintable(tenure.Owner)
 		if len(tenure.FormerOwner) > 0 {

@@ -240,12 +240,18 @@ func TestRestoreToTimeNamesRevisionsAroundDowntime(t *testing.T) {
 	waitUntilArchived(t, c, location)
 	archivedRevision := putAndArchive(t, c, location, "archived")
 	archiver.Stop()
-	lateRevision := testutil.RequireResult(c.NewClient().Put(testutil.NewContext(t), "late", ""))(t).Header.Revision
+	testutil.RequireResult(c.NewClient().Put(testutil.NewContext(t), "late", ""))(t)
+	testutil.RequireResult(cluster.RunQuorate("lock", "job", "--endpoints", c.GetEndpoints()[0], "--", "true"))(t)
+	lastRevision := testutil.RequireResult(c.NewClient().Get(testutil.NewContext(t), "late"))(t).Header.Revision
 	time.Sleep(archive.TimeTolerance + time.Second)
 	restoreTime := time.Now()
 	time.Sleep(time.Second)
 	archiver.Start()
 	waitUntilArchived(t, c, location)
 	_, err := restoreKeys(t, location, "--to-time", archive.FormatTime(restoreTime))
-	requireErrorText(t, err, fmt.Sprintf("--to-revision %d has no later write", archivedRevision), fmt.Sprintf("--to-revision %d may", lateRevision))
+	requireErrorText(t, err, fmt.Sprintf("--to-revision %d has no later write", archivedRevision), fmt.Sprintf("--to-revision %d may", lastRevision))
+	history := testutil.RequireResult(cluster.RunQuorate("locks", "--history", "job", "--archive", location))(t)
+	if !strings.Contains(history, "times may be late") {
+		t.Errorf("the history is %q, expected a mark on the holder of the downtime", history)
+	}
 }

@@ -53,6 +53,9 @@ func TestAPIServerAcceptsArchiverAndStandby(t *testing.T) {
 	flags := append(startAPIServerWithNamespace(t), "apply", "--validate=strict", "--output=json")
 	for directory, expectedText := range map[string]string{"archiver": "--listen-metrics", "standby": "QUORATE_STANDBY_MEMBER"} {
 		output := requireSuccess(t, "kubectl", append(flags, "--kustomize=../../deploy/kubernetes-"+directory)...)
+		if directory == "standby" && !regexp.MustCompile(`"readinessProbe": {[^}]*"path": "/livez",\s*"port": 2381`).MatchString(output) {
+			t.Error("the standby's pods are ready only with a cluster, so no rollout reaches them")
+		}
 		if !strings.Contains(output, expectedText) {
 			t.Errorf("the manifests of the %s lack %s", directory, expectedText)
 		}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +21,9 @@ const (
 	// segmentInterval plus the time of an upload bounds the writes that are lost with the cluster and the archiver.
 	segmentInterval = time.Second
 	maxSegmentBytes = 16 << 20
-	// maxQueuedBatches arrive during an upload. When they are full, the stream pauses and the replica's log is the buffer.
+	// maxQueuedBatches and maxQueuedBytes arrive during an upload. Then the stream pauses, and the replica's log is the buffer.
 	maxQueuedBatches = 128
+	maxQueuedBytes   = 2 * maxBatchBytes
 	// finalWriteTimeout bounds the writes of an archiver that is being stopped.
 	finalWriteTimeout = 10 * time.Second
 	// maxBatchBytes exceeds the largest batch of a WAL.
@@ -35,6 +37,8 @@ type receivedBatch struct {
 	*replicationpb.LogBatch
 	// requestTime and receiveTime are the boot times of the stream's request and of this batch.
 	requestTime, receiveTime time.Duration
+	// releaseBytes returns the batch's share of maxQueuedBytes.
+	releaseBytes func()
 }
 
 // logWriter turns the batches of successive streams into segments.
@@ -201,7 +205,7 @@ func (a *Archiver) receiveBatches(
 	}
 	defer conn.Close()
 	timer.RecordProgress()
-	requestTime := clock.ReadBootTime()
+	requestTime, queuedBytes := clock.ReadBootTime(), semaphore.NewWeighted(maxQueuedBytes)
 	stream, err := replicationpb.NewReplicationClient(conn).FollowLog(ctx, request, grpc.MaxCallRecvMsgSize(maxBatchBytes))
 	for err == nil {
 		var batch *replicationpb.LogBatch
@@ -209,8 +213,13 @@ func (a *Archiver) receiveBatches(
 			break
 		}
 		timer.StopTimer()
+		size := min(int64(proto.Size(batch)), maxBatchBytes)
+		received := receivedBatch{batch, requestTime, clock.ReadBootTime(), func() { queuedBytes.Release(size) }}
+		if err := queuedBytes.Acquire(ctx, size); err != nil {
+			return err
+		}
 		select {
-		case batches <- receivedBatch{batch, requestTime, clock.ReadBootTime()}:
+		case batches <- received:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -251,6 +260,7 @@ func (w *logWriter) setEntries(entries []*replicationpb.LogEntry) {
 }
 
 func (w *logWriter) addBatch(ctx context.Context, batch receivedBatch) error {
+	batch.releaseBytes()
 	if !w.hasBatches {
 		if err := w.beginStream(ctx, batch); err != nil {
 			return err

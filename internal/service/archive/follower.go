@@ -79,7 +79,16 @@ func (f *Follower) GetTime() time.Time {
 	if f.current == nil {
 		return f.base.Time
 	}
-	return convertLabel(f.current.Entries[f.Position.Index-getFirstIndex(f.current)].UnixMicroseconds)
+	return convertLabel(f.getLatestEntry().UnixMicroseconds)
+}
+
+func (f *Follower) getLatestEntry() *replicationpb.LogEntry {
+	return f.current.Entries[f.Position.Index-getFirstIndex(f.current)]
+}
+
+// mayBeLate reports whether GetTime may follow the latest entry by more than TimeTolerance.
+func (f *Follower) mayBeLate() bool {
+	return f.current != nil && f.GetTime().Sub(convertLabel(f.getLatestEntry().MinUnixMicroseconds)) > TimeTolerance
 }
 
 // ApplySegments applies all that the archive holds. After an *ObjectError, a *GapError or an error of the store,

@@ -47,6 +47,8 @@ type Tenure struct {
 	// EndTime is zero for EndNone and EndUnknown.
 	EndTime time.Time
 	Reason  EndReason
+	// HasLateTime means that BeginTime or EndTime is only an upper bound, because no archiver saw that entry commit.
+	HasLateTime bool
 	// EndUserName made the command that ended or broke the tenure. It is empty without auth.
 	EndUserName string
 
@@ -176,6 +178,7 @@ func (r *tenureRecorder) beginTenure(holder *fsm.Holder, isInherited bool) {
 	tenure := &Tenure{
 		Key: bytes.Clone(holder.Key), Token: holder.CreateRevision, Lease: holder.Lease,
 		BeginTime: r.follower.GetTime(), Reason: EndNone, hasNotice: holder.HasNotice, isInherited: isInherited,
+		HasLateTime: r.follower.mayBeLate(),
 	}
 	if isInherited {
 		tenure.FormerOwner = getOwner(holder)
@@ -194,6 +197,7 @@ func (r *tenureRecorder) beginTenure(holder *fsm.Holder, isInherited bool) {
 
 func (r *tenureRecorder) endTenure(tenure *Tenure, step replica.Step, hasNewLease bool) {
 	tenure.EndTime = r.follower.GetTime()
+	tenure.HasLateTime = tenure.HasLateTime || r.follower.mayBeLate()
 	if tenure.isBroken {
 		tenure.Reason = EndBroken
 		return
