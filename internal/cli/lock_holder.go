@@ -233,7 +233,7 @@ func (o *holderOptions) prepareProgram(command *cobra.Command, program *supervis
 		return reportFailure(command, exitCommandNotFound, "%v", err)
 	}
 	program.Arguments = arguments
-	return nil
+	return supervisor.CheckProcessFileSystem()
 }
 
 func (o *holderOptions) checkSuspensionFlags() error {

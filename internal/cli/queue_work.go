@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"strconv"
@@ -20,6 +19,14 @@ import (
 
 // maxOutputBytes limits the output that a completion stores.
 const maxOutputBytes = 1 << 20
+
+// jobOutput keeps the start of a command's output, with one byte more than maxOutputBytes.
+type jobOutput []byte
+
+func (o *jobOutput) Write(data []byte) (int, error) {
+	*o = append(*o, data[:min(len(data), maxOutputBytes+1-len(*o))]...)
+	return len(data), nil
+}
 
 // workOptions holds the flags of `queue work`.
 type workOptions struct {
@@ -52,6 +59,9 @@ func newQueueWorkCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.jobCount < 0 {
 			return fmt.Errorf("--jobs is %d, expected a positive number", options.jobCount)
+		}
+		if command.Flags().Changed("output-prefix") && options.outputPrefix == "" {
+			return errors.New("--output-prefix is empty, expected a prefix such as results/")
 		}
 		if err := options.prepareProgram(command, options.program, arguments[1:]); err != nil {
 			return err
@@ -112,21 +122,15 @@ func (o *workOptions) runJob(command *cobra.Command, job *client.Job) (err error
 		return err
 	}
 	defer program.Input.Close()
+	var output jobOutput
 	if o.outputPrefix != "" {
-		if program.Output, err = createMemoryFile(""); err != nil {
-			return err
-		}
-		defer program.Output.Close()
+		program.Output = &output
 	}
 	if err := o.runUnderGuard(command, job.Lock, program); !errors.Is(err, exitCodeError(0)) {
 		return err
 	}
 	var operations []clientv3.Op
 	if o.outputPrefix != "" {
-		output, err := io.ReadAll(io.NewSectionReader(program.Output, 0, maxOutputBytes+1))
-		if err != nil {
-			return fmt.Errorf("read the output of item %q: %w", job.ID, err)
-		}
 		if len(output) > maxOutputBytes {
 			return reportFailure(command, 1, "the output of item %q exceeds %s", job.ID, formatBytes(maxOutputBytes))
 		}

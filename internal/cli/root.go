@@ -83,6 +83,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(newLockGuardCommand())
 	addHelpDetails(root)
+	useDecimalIntegers(root)
 	return root
 }
 

@@ -25,6 +25,8 @@ func newSnapshotExportCommand() *cobra.Command {
 	addRevisionFlag(command, &revision)
 	keepsLocks := command.Flags().Bool("keep-locks", false,
 		"keep locks and leases; only if all writers had stopped before the backup")
+	dropsRevocations := command.Flags().Bool("drop-revocations", false,
+		"export although etcd cannot bar revoked certificates; only if etcd refuses them by its CA or CRL")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if _, err := os.Lstat(arguments[1]); err == nil {
 			return fmt.Errorf("ETCD_SNAPSHOT %s exists, expected the path of a new file", arguments[1])
@@ -32,6 +34,10 @@ func newSnapshotExportCommand() *cobra.Command {
 		_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
 		if err != nil {
 			return err
+		}
+		if revokedCount := len(machine.GetAuthState().Revocations.ListNames()); revokedCount > 0 && !*dropsRevocations {
+			return fmt.Errorf("the backup has %d revoked certificates, which etcd would accept again: give etcd "+
+				"another client CA or a --client-crl-file with them, and pass --drop-revocations", revokedCount)
 		}
 		if revision, err = backup.ResolveRevision(machine.GetStore().GetRevision(), revision, time.Now()); err != nil {
 			return err

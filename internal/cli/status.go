@@ -59,11 +59,17 @@ func newStatusCommand() *cobra.Command {
 	isVerdictOnly := command.Flags().Bool("verdict", false, "print only the verdict on the cluster, without the members")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			statuses, err := collectStatuses(command.Context(), &memberAdmin{options: options, client: client})
+			admin := &memberAdmin{options: options, client: client}
+			statuses, err := collectStatuses(command.Context(), admin)
 			if err != nil {
 				return err
 			}
 			verdict := evaluateStatuses(statuses)
+			if verdict.State == health.Unavailable {
+				if err := checkMembersAreReachable(command.Context(), admin, statuses); err != nil {
+					return err
+				}
+			}
 			switch {
 			case *isVerdictOnly && options.isJSON:
 				err = printJSON(command.OutOrStdout(), verdict)
@@ -76,6 +82,27 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// directAccessHint is for a caller whose endpoint works, as the socket of a host proxy does without credentials.
+const directAccessHint = "this command also connects to each member, so it needs a route to them, " +
+	"and their --cacert, --cert and --key"
+
+// checkMembersAreReachable fails if most voters are unreachable only for this process, as a quorum behind the endpoint proves.
+func checkMembersAreReachable(ctx context.Context, admin *memberAdmin, statuses []memberStatus) error {
+	const quorumTimeout = 2 * time.Second
+	voters := slices.DeleteFunc(slices.Clone(statuses), func(row memberStatus) bool { return row.Role != roleVoter })
+	unreachable := slices.DeleteFunc(slices.Clone(voters), func(row memberStatus) bool { return row.IsReachable })
+	if len(unreachable) == 0 || 2*len(unreachable) < len(voters) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if _, err := admin.listMembers(ctx); err != nil {
+		return nil //nolint:nilerr // Without a quorum the verdict is right.
+	}
+	return fmt.Errorf("no verdict: the cluster has a quorum, but %d of %d voters do not answer this process (%s is %s); %s",
+		len(unreachable), len(voters), unreachable[0].Name, strings.Join(unreachable[0].Problems, "; "), directAccessHint)
 }
 
 // requestStatus fails at once if no endpoint accepts a connection, whereas clientv3's Status waits.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/status"
 
 	adminservice "quorate/internal/service/admin"
 	"quorate/internal/service/usage"
@@ -72,7 +73,10 @@ func collectTrafficReports(ctx context.Context, admin *memberAdmin, request admi
 		})
 	}
 	if queries.Wait(); !slices.Contains(errs, nil) {
-		return nil, cmp.Or(errs...)
+		if err := cmp.Or(errs...); !isUnavailable(err) {
+			return nil, err
+		}
+		return nil, fmt.Errorf("no member answers (%s); %s", status.Convert(errs[0]).Message(), directAccessHint)
 	}
 	for index, err := range errs {
 		if err != nil {

@@ -38,7 +38,8 @@ func newUndoCommand() *cobra.Command {
 		Use:   "undo PREFIX REVISION[-LAST]",
 		Short: "Put a prefix back as it was before a mistaken change",
 		Long: "Undo what REVISION, or the revisions from it through LAST, changed under PREFIX. It lists the keys, and asks before it writes.\n" +
-			"It keeps every key that was changed later, and every key with a lease. The exit code is 2 if it is not confirmed.\n" +
+			"It keeps every key that was changed later, and every key with a lease. The exit code is 2 if it is not confirmed,\n" +
+			"or has no key to write.\n" +
 			"The audit log has the revision of each large delete, and `quorate watch --after-revision` shows any change.",
 		Example: "  quorate undo config/ 4711\n  quorate undo config/ 4711-4802 --yes",
 		Args:    requireArguments(2, 2),
@@ -127,6 +128,9 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%d keys to restore, %d to revert and %d to delete; keeping %d that changed later (see --overwrite) and %d with a lease\n",
 		counts[actionRestore], counts[actionRevert], counts[actionDelete], counts[actionKeepChanged], counts[actionKeepLeased])
+	if plan.stepCount == 0 && !plan.directory.hasSteps {
+		return reportFailure(command, exitConditionFailed, "nothing written: every key is kept")
+	}
 	if plan.stepCount > 0 && !o.isConfirmed && !askForConfirmation(command) {
 		return reportFailure(command, exitConditionFailed, "nothing written: pass --yes to write")
 	}

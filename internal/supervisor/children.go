@@ -14,17 +14,22 @@ const signalExitCodeBase = 128
 func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 // reapChildren returns a channel that receives each stop and the end of childID, and is closed when this process has no descendant.
-// Unless continuesAfterChild, it is closed at the end of childID, and no further child is reaped.
+// Unless continuesAfterChild, it is closed at the end of childID, and no other child is reaped: childID can outlast its
+// Supervisor, and the next one needs the status of its own guard.
 func (d *descendantSet) reapChildren(childID int, continuesAfterChild bool) <-chan syscall.WaitStatus {
 	statuses := make(chan syscall.WaitStatus, 1)
+	idType, awaitedID := unix.P_PID, childID
+	if continuesAfterChild {
+		idType, awaitedID = unix.P_ALL, -1
+	}
 	go func() {
 		defer close(statuses)
 		for childID != 0 || continuesAfterChild {
 			// Wait4 reports the same error.
-			_ = unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
+			_ = unix.Waitid(idType, awaitedID, new(unix.Siginfo), unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
 			var waitStatus syscall.WaitStatus
 			d.reapMutex.Lock()
-			processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED|syscall.WNOHANG, nil)
+			processID, err := syscall.Wait4(awaitedID, &waitStatus, syscall.WUNTRACED|syscall.WNOHANG, nil)
 			d.reapMutex.Unlock()
 			switch {
 			case errors.Is(err, syscall.ECHILD):

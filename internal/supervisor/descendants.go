@@ -32,7 +32,9 @@ type descendantSet struct {
 
 type processRecord struct {
 	isDescendant bool
-	groupID      int
+	// hasInnerGuard means that the process belongs to the command of a nested `lock`.
+	hasInnerGuard bool
+	groupID       int
 	// startTime is in clock ticks.
 	startTime uint64
 	// inode is that of processEntry, or 0 for a process that /proc has not listed.
@@ -67,6 +69,7 @@ func (d *descendantSet) scanProcesses() {
 				isDescendant := (parent.isDescendant || stat.PPID == d.rootID) && stat.Starttime >= d.minStartTime
 				records[processID] = processRecord{
 					isDescendant: isDescendant, groupID: stat.PGRP, startTime: stat.Starttime, inode: newInodes[processID],
+					hasInnerGuard: parent.hasInnerGuard || parent.isDescendant && isGuard(stat.PPID),
 				}
 				delete(newStats, processID)
 			}
@@ -116,7 +119,8 @@ func (d *descendantSet) isInScannedGroup(processID int) bool {
 func isGroupEmpty(groupID int) bool { return errors.Is(syscall.Kill(-groupID, 0), syscall.ESRCH) }
 
 // sendSignals sends each of signalNumbers once to every descendant, and reports whether there was one.
-// A signal to a group is atomic with respect to fork.
+// A signal to a group is atomic with respect to fork. The command of a nested `lock` gets only SIGSTOP and SIGKILL.
+// Its own guard terminates it once, and continues it only while the inner lock is held.
 //
 // Parents are stopped before their children, and get other signals after them. A shell thus does not see its job
 // stopped, and the kernel does not continue a stopped group because the death of a parent has orphaned it.
@@ -132,6 +136,9 @@ func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescend
 	for _, processID := range processIDs {
 		record := d.processes[processID]
 		hasDescendants = true
+		if record.hasInnerGuard && signalNumbers[0] != syscall.SIGSTOP && signalNumbers[0] != syscall.SIGKILL {
+			continue
+		}
 		if signaledGroupIDs[record.groupID] || !d.isInScannedGroup(processID) {
 			continue
 		}
@@ -168,4 +175,19 @@ func (d *descendantSet) isSignalDenied() bool {
 		}
 	}
 	return false
+}
+
+// canStopAll reports whether SIGSTOP reaches every descendant. It follows a scan.
+// The children of a process that /proc hides are unknown until it has been killed.
+func (d *descendantSet) canStopAll() bool {
+	isHidden := func(processID int) bool {
+		_, err := processtree.ReadStat(processID)
+		return err != nil && !errors.Is(syscall.Kill(processID, 0), syscall.ESRCH)
+	}
+	for processID, record := range d.processes {
+		if record.isDescendant && slices.ContainsFunc(append(processtree.ListChildren(processID), processID), isHidden) {
+			return false
+		}
+	}
+	return !d.isSignalDenied()
 }

@@ -40,6 +40,8 @@ type guardSchedule struct {
 	IsSuspendable bool
 	// StopCount grows whenever `lock` itself has stopped the command, which the guard must then continue.
 	StopCount uint32
+	// IsOutputOpen means that the command has not ended while a process can add to its output.
+	IsOutputOpen bool
 }
 
 func (s guardSchedule) isSuspended() bool {
@@ -75,6 +77,9 @@ var ErrNotStarted = errors.New("command not started")
 func RunGuard(arguments []string) (exitCode int, err error) {
 	// `lock` decides what a signal means. A handler, unlike an ignored signal, is not inherited.
 	signal.Notify(make(chan os.Signal, 1), ListTerminationSignals()...)
+	continuations := make(chan os.Signal, 1)
+	signal.Notify(continuations, syscall.SIGCONT)
+	reserveThreads()
 	schedulePipe, scheduleErr := openInheritedPipe(arguments[0])
 	reportPipe, reportErr := openInheritedPipe(arguments[1])
 	var description lockDescription
@@ -106,12 +111,15 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	if err := child.Start(); err != nil {
 		return 0, reportStartFailure(reportPipe, err)
 	}
+	if schedule.IsOutputOpen {
+		os.Stdout.Close()
+	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	g.retainer.lockDescription = description
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
-	return g.enforceSchedules(schedule, schedules), nil
+	return g.enforceSchedules(schedule, schedules, continuations), nil
 }
 
 // reportStartFailure lets `lock` tell err from a command that exits with the same code as the guard.
@@ -133,8 +141,11 @@ type guard struct {
 }
 
 // enforceSchedules returns the command's exit code when it has no descendant left.
-func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode int) {
+func (g *guard) enforceSchedules(
+	schedule guardSchedule, schedules <-chan guardSchedule, continuations <-chan os.Signal,
+) (exitCode int) {
 	exitCode = signalExitCodeBase + int(syscall.SIGKILL)
+	hasExitCode := false
 	killLimiter := newKillLimiter()
 	graceEndTime, bindTime := time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
 	for statuses := g.descendants.reapChildren(g.commandID, true); ; {
@@ -150,23 +161,33 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 				return exitCode
 			}
 			if !status.Stopped() {
-				exitCode, graceEndTime = getExitCode(status), clock.ReadBootTime()+schedule.GracePeriod
+				exitCode, hasExitCode = getExitCode(status), true
 				// Usually no process remains, and the search for descendants is not needed.
 				continue
 			}
 			if !g.suspension.isActive && !schedule.isSuspended() {
 				g.sendReport(guardReport{StopSignal: int32(status.StopSignal())})
 			}
+		case <-continuations:
+			g.continueCommand(schedule)
 		case <-time.After(schedule.getPollInterval(schedule.TerminateTime)):
 		}
-		now, hasExited := clock.ReadBootTime(), graceEndTime != math.MaxInt64
-		if hasExited && !hasChildren() {
+		if hasExitCode && !hasChildren() {
 			// statuses is about to be closed.
 			continue
+		}
+		now := clock.ReadBootTime()
+		hasExited := hasExitCode && (exitCode != 0 || !schedule.IsOutputOpen)
+		if hasExited {
+			graceEndTime = min(graceEndTime, now+schedule.GracePeriod)
 		}
 		isSuspendable := g.suspension.applySchedule(schedule, !g.isTerminated && !hasExited, g.descendants)
 		if !isSuspendable {
 			schedule.KillTime = g.terminateIfDue(schedule, now, hasExited)
+		}
+		if hasExitCode && !hasExited && g.isTerminated {
+			// The signals can truncate the output.
+			exitCode = signalExitCodeBase + int(syscall.SIGTERM)
 		}
 		isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime)
 		if isKillDue && isNamespaceInit() {
@@ -182,6 +203,14 @@ func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardS
 		if !isSuspendable {
 			g.retainer.checkDescendants(g.descendants, schedule)
 		}
+	}
+}
+
+// continueCommand follows a SIGCONT to this process. An enclosing guard stops the command too, but continues only this
+// guard, because the lock may have passed on meanwhile.
+func (g *guard) continueCommand(schedule guardSchedule) {
+	if !g.suspension.isActive && !schedule.isSuspended() && clock.ReadBootTime() < schedule.KillTime {
+		g.descendants.sendSignals(syscall.SIGCONT)
 	}
 }
 

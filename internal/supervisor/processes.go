@@ -2,9 +2,15 @@ package supervisor
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/processtree"
 )
 
 // processEntry is a directory of /proc. A later process with the same processID gets another inode.
@@ -33,4 +39,23 @@ func listProcesses() (entries []processEntry) {
 			}
 		}
 	}
+}
+
+// isGuard reports whether a process runs RunGuard.
+func isGuard(processID int) bool {
+	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", processID))
+	_, arguments, _ := strings.Cut(string(commandLine), "\x00")
+	return strings.HasPrefix(arguments, GuardCommandName+"\x00")
+}
+
+// CheckProcessFileSystem fails unless /proc lists processes by the IDs with which this one signals them.
+func CheckProcessFileSystem() error {
+	ownID, err := os.Readlink("/proc/self")
+	// The IDs of two namespaces can be equal.
+	namespaceIDs, _ := processtree.ReadNamespaceIDs(os.Getpid())
+	if err != nil || ownID != strconv.Itoa(os.Getpid()) || len(namespaceIDs) > 1 {
+		return errors.New("/proc does not belong to this PID namespace, so the command's processes could not be " +
+			"stopped: mount this namespace's own, as `unshare --mount-proc` does")
+	}
+	return nil
 }

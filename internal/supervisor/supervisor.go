@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -44,6 +45,9 @@ type Supervisor struct {
 	// guardStartTime is in clock ticks.
 	guardStartTime           uint64
 	schedulePipe, reportPipe *os.File
+	// outputPipe is nil without Command.Output. outputEnd is closed when all of its data has been copied, or after an error.
+	outputPipe *os.File
+	outputEnd  chan struct{}
 
 	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
 	isLost                bool
@@ -64,8 +68,11 @@ type Supervisor struct {
 // Command describes the program that runs under a lock.
 type Command struct {
 	Arguments, Environment []string
-	// Input and Output replace the standard input and output, unless they are nil.
-	Input, Output *os.File
+	// Input replaces the standard input, unless it is nil.
+	Input *os.File
+	// Output, unless it is nil, receives the standard output through a pipe. The command then lasts until the end of that
+	// pipe, and its exit code is 0 only if Output has received all of it. Output must neither block nor fail.
+	Output io.Writer
 	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
 	// other process and, unless it is root, cannot use sudo. Turn it on for a command that needs neither (journal/lock-descendants.md).
 	HasPIDNamespace bool
@@ -81,6 +88,7 @@ type Command struct {
 
 // Start starts command as the child of a guard process. config lets either process renew the lease of holder.
 func Start(holder *client.Lock, config client.Config, command Command) (*Supervisor, error) {
+	reserveThreads()
 	input := cmp.Or(command.Input, os.Stdin)
 	s := &Supervisor{holder: holder, job: openJobControl(input), earlierChildIDs: processtree.ListChildren(os.Getpid()), hasPIDNamespace: command.HasPIDNamespace}
 	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
@@ -106,10 +114,18 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 		defer syscall.Close(descriptor)
 		arguments = append(arguments, strconv.Itoa(descriptor))
 	}
+	output := os.Stdout
+	if command.Output != nil {
+		var err error
+		if output, err = s.startOutputCopy(command.Output); err != nil {
+			return nil, err
+		}
+		defer output.Close()
+	}
 	guard := &exec.Cmd{
 		// An upgrade may have replaced the file of os.Executable.
 		Path: "/proc/self/exe", Args: append(arguments, command.Arguments...),
-		Stdin: input, Stdout: cmp.Or(command.Output, os.Stdout), Stderr: os.Stderr, Env: command.Environment,
+		Stdin: input, Stdout: output, Stderr: os.Stderr, Env: command.Environment,
 		// A shell stops or kills the whole group of a job.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
@@ -143,6 +159,7 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 	defer s.schedulePipe.Close()
 	defer s.reportPipe.Close()
 	defer s.job.closeTerminal()
+	defer s.stopOutputCopy()
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
 	hasGuardEnded, isFinished := false, false
@@ -172,7 +189,14 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 				reports = nil
 			}
 			s.handleReport(report)
-		case status := <-statuses:
+		case <-s.outputEnd:
+			s.outputEnd = nil
+			s.schedule.IsOutputOpen = false
+		case status, isOpen := <-statuses:
+			if !isOpen {
+				// Without a status the command has not succeeded.
+				status = syscall.WaitStatus(syscall.SIGKILL)
+			}
 			if status.Stopped() {
 				_ = syscall.Kill(s.guardID, syscall.SIGCONT)
 				continue
@@ -198,6 +222,9 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 		if !isFinished && s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout && !s.retainer.isRenewing.Load() {
 			return 0, fmt.Errorf("%w: %w", errUnkillable, s.GetLossCause())
 		}
+	}
+	if exitCode == 0 && !s.waitForOutputEnd(ctx) {
+		exitCode = signalExitCodeBase + int(syscall.SIGTERM)
 	}
 	s.wasInterruptedByKeyboard = s.job.isLent && exitCode == signalExitCodeBase+int(syscall.SIGINT)
 	return exitCode, s.startErr

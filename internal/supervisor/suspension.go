@@ -19,7 +19,7 @@ type suspension struct {
 	stopCount uint32
 	// stopLimiter paces the repetitions of SIGSTOP, for processes that a scan has missed or that another has continued.
 	stopLimiter *rate.Sometimes
-	// isDenied means that a process belongs to another user, and so cannot be stopped.
+	// isDenied means that a process belongs to another user or is hidden, and so cannot be stopped.
 	isDenied bool
 }
 
@@ -40,7 +40,7 @@ func (s *suspension) applySchedule(
 	case isSuspended:
 		s.stopLimiter.Do(func() {
 			descendants.sendSignals(syscall.SIGSTOP)
-			s.isDenied = descendants.isSignalDenied()
+			s.isDenied = !descendants.canStopAll()
 		})
 	case s.isActive:
 		descendants.sendSignals(syscall.SIGCONT)
@@ -80,6 +80,9 @@ func (s *Supervisor) stopOverdueCommand(descendants *descendantSet) {
 		s.stopLimiter.Do(func() {
 			descendants.sendSignals(syscall.SIGSTOP)
 			s.schedule.StopCount++
+			if !descendants.canStopAll() {
+				s.markLost()
+			}
 		})
 	}
 }

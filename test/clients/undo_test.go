@@ -55,7 +55,7 @@ func TestUndoCommandKeepsLaterChangesAndLeasedKeys(t *testing.T) {
 	runUndo("jobs/b 4 --json", 2, `\{"action":"revert","key":"jobs/b"\}\n.*`)
 	runUndo("jobs/ 3-4 --yes", 0, preview+".*wrote 3 keys.*")
 	requireValues(t, client, map[string]string{"jobs/a/1": "\x00\xff", "jobs/a/2": "later", "jobs/b": "old", "jobs/d": "later", "jobs/lock": "", "unrelated": ""})
-	runUndo("jobs/ 3-4 --yes", 0, ".*wrote 0 keys.*")
+	runUndo("jobs/ 3-4 --yes", 2, ".*nothing written: every key is kept")
 	runUndo("jobs/ 3 --yes --overwrite", 0, ".*wrote 3 keys.*")
 	requireValues(t, client, map[string]string{"jobs/a/1": "\x00\xff", "jobs/a/2": "old", "jobs/a/3": "old", "jobs/b": "old", "jobs/lock": "", "unrelated": ""})
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 )
@@ -37,20 +38,41 @@ func readCertificatesByExpiry(path string) (certificates []*x509.Certificate) {
 
 func compareExpiry(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }
 
-// ReadClientCertificate returns the first certificate of a PEM file, or an error if no client can use it.
-func ReadClientCertificate(path string) (*x509.Certificate, error) {
+// ReadClientCertificates returns the certificates of a PEM file without their CAs.
+// It fails if there is none, or if no client can use one of them.
+func ReadClientCertificates(path string) ([]*x509.Certificate, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	chain, err := parseCertificates(content)
-	switch {
-	case err != nil:
+	parsed, err := parseCertificates(content)
+	if err != nil {
 		return nil, err
-	case chain[0].IsCA && !slices.Contains(chain[0].ExtKeyUsage, x509.ExtKeyUsageClientAuth):
-		return nil, errors.New("it is a CA: remove it from the --trusted-ca-file instead")
-	case slices.Equal(chain[0].ExtKeyUsage, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}):
-		return nil, errors.New("it is valid only for servers")
 	}
-	return chain[0], nil
+	certificates := slices.DeleteFunc(slices.Clone(parsed), func(certificate *x509.Certificate) bool {
+		return certificate.IsCA && (!slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageClientAuth) ||
+			isIssuerOfOther(certificate, parsed))
+	})
+	if len(certificates) == 0 {
+		return nil, errors.New("it is a CA: remove it from the --trusted-ca-file instead")
+	}
+	for _, certificate := range certificates {
+		if slices.Equal(certificate.ExtKeyUsage, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}) {
+			return nil, fmt.Errorf("the certificate of %q is valid only for servers", certificate.Subject.CommonName)
+		}
+	}
+	return certificates, nil
+}
+
+func isIssuerOfOther(authority *x509.Certificate, certificates []*x509.Certificate) bool {
+	return slices.ContainsFunc(certificates, func(other *x509.Certificate) bool {
+		return !other.Equal(authority) && other.CheckSignatureFrom(authority) == nil
+	})
+}
+
+// CanServePeerPort reports whether a client's certificate is also valid for a server at some host, as a peer's is.
+func CanServePeerPort(certificate *x509.Certificate) bool {
+	usages := certificate.ExtKeyUsage
+	return len(certificate.DNSNames)+len(certificate.IPAddresses) > 0 && (len(usages) == 0 ||
+		slices.Contains(usages, x509.ExtKeyUsageServerAuth) || slices.Contains(usages, x509.ExtKeyUsageAny))
 }

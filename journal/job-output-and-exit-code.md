@@ -1,0 +1,16 @@
+# `queue work` completed a failed job, or stored a part of its output
+
+**Found by** three testers (models) that wrote none of the code.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a job had left a process that could not be killed, a later job that exited with 1 was completed | The first job's goroutine still called `wait4(-1)`, and took the status of a later guard. That job's own channel was closed without a status, and the zero value is the exit code 0 | `lock` waits only for its own guard. A missing status counts as SIGKILL |
+| `echo b > /dev/stdout` in a job stored `b`, zero bytes and the last line | The output was a memfd, which a second `open` truncates | A pipe, of which the worker keeps 1 MiB and one byte |
+| `exec > >(sort)` stored an empty result | The guard terminated the remaining processes as soon as the command had exited, and reported its 0 | After an exit with 0, the job lasts until the end of the pipe. A signal before that end makes the exit code 143 |
+| `--output-prefix ""` stored nothing | An empty value meant an absent flag | It is refused |
+
+Failing every job that leaves a process was the other option. It would have failed the scripts with a filter for ever, and those that leave a harmless daemon.
+
+**Cost.** With `--output-prefix`, a background process that keeps the standard output now delays the completion, as it delays `$(...)` in a shell.
+
+**Tests.** `TestFailedJobIsNotCompletedAfterUnkillableProcess`, `TestQueueWorkerStoresWholeOutput`, `TestSignalBeforeEndOfOutputFailsJob`.

@@ -1,0 +1,64 @@
+package clients
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func TestQueueWorkerStoresWholeOutput(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	for script, expectedOutput := range map[string]string{
+		`echo a; echo b > /dev/stdout; echo c`:        `"a\\nb\\nc\\n"`,
+		`exec > >(sleep 0.5; tail -n 1); seq 1000`:    `"1000\\n"`,
+		`sleep 600 > /dev/null & echo before the end`: `"before the end\\n"`,
+	} {
+		expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+		expectExit(t, startCommand(t, c, "queue", "work", "q", "--jobs", "1", "--output-prefix", "out/", "--",
+			"bash", "-c", script), 0, "")
+		expectExit(t, startCommand(t, c, "get", "--prefix", "out/"), 0, `out/a\s+`+expectedOutput)
+	}
+	expectExit(t, startCommand(t, c, "queue", "work", "q", "--output-prefix", "", "--wait-timeout", "1s", "--", "true"),
+		1, ".*--output-prefix is empty.*")
+}
+
+func TestSignalBeforeEndOfOutputFailsJob(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "sh", "-c",
+		`(while kill -0 $$ 2>/dev/null; do sleep 0.05; done; echo filtering >&2; sleep 600; echo result) &`)
+	worker.WaitForLog("filtering")
+	worker.SendSignal(syscall.SIGTERM)
+	expectExit(t, worker, 143, "filtering.*")
+	cluster.WaitForKeyCount(t, c.NewClient(), "out/", 0)
+	cluster.WaitForKeyCount(t, c.NewClient(), "q/items/", 1)
+}
+
+// The guard of the first job outlasts its Supervisor, and ends while the worker waits for the guard of a later one.
+func TestFailedJobIsNotCompletedAfterUnkillableProcess(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("a process of another user needs root")
+	}
+	const script = `if [ "$QUORATE_JOB_ID" = stuck ]; then
+			exec setpriv --reuid 65534 sh -c 'echo $$ started >&2; exec sleep 90'
+		fi; exit 1`
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client := c.NewClient()
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "stuck"), 0, "stuck")
+	worker := cluster.NewProcess(t, "worker", "queue", "work", "q", "--output-prefix", "out/",
+		"--endpoints", c.GetEndpoints()[0], "--", "sh", "-c", script)
+	worker.CommandPrefix = []string{"setpriv", "--bounding-set", "-kill", "--pdeathsig", "keep"}
+	worker.Start()
+	stuck := testutil.RequireResult(os.FindProcess(waitForProcessIDs(t, worker)[0]))(t)
+	t.Cleanup(func() { _ = stuck.Kill() })
+	testutil.RequireResult(client.Delete(t.Context(), "q/items/stuck"))(t)
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "failing", "--max-attempts", "30"), 0, "failing")
+	cluster.WaitForKeyCount(t, client, "q/dead/failing", 1)
+	cluster.WaitForKeyCount(t, client, "out/", 0)
+}
