@@ -9,3 +9,10 @@
 | `undo` exited with 0 although it kept every key | Only a plan without any key counted as nothing to do | It exits with 2, as the manual says | The repeated undo in `test/clients/undo_test.go`, which had expected 0 |
 
 **Cost.** Without a quorum, `status` takes up to 2 s longer.
+
+## Two more, from a later tester (a model)
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| In a loop over a file of passwords, the second `user add` set a fragment of another line | A buffered reader took 144 bytes from the shared descriptor | It reads one byte at a time | `TestEachUserCommandReadsOnlyItsLineOfPasswords` |
+| A timed-out `role add`, `user add` or `member add` did not say that it may have been applied | Only the Go package's calls had that error | The interceptor of etcd's client records a write that reached a connection without a definite answer | `TestUnansweredAdministrativeWriteMayHaveBeenApplied` |

@@ -8,6 +8,7 @@
 | `echo b > /dev/stdout` in a job stored `b`, zero bytes and the last line | The output was a memfd, which a second `open` truncates | A pipe, of which the worker keeps 1 MiB and one byte |
 | `exec > >(sort)` stored an empty result | The guard terminated the remaining processes as soon as the command had exited, and reported its 0 | After an exit with 0, the job lasts until the end of the pipe. A signal before that end makes the exit code 143 |
 | `--output-prefix ""` stored nothing | An empty value meant an absent flag | It is refused |
+| A command that could not start or a denied completion used an attempt at each start of the worker | Every release counted | Such a job is released as unused |
 
 Failing every job that leaves a process was the other option. It would have failed the scripts with a filter for ever, and those that leave a harmless daemon.
 

@@ -31,7 +31,7 @@ func addWriteFlags(command *cobra.Command) *writeOptions {
 
 // executeWrite applies operation to key if every condition holds, and otherwise reports which one failed.
 func (o *writeOptions) executeWrite(command *cobra.Command, store *client.Client, key string, operation clientv3.Op) (*clientv3.TxnResponse, error) {
-	fences, err := listFences(o.lockKey, o.fencingToken)
+	fences, err := o.listFences()
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"quorate/api/coordinationpb"
@@ -51,11 +54,13 @@ type connectionOptions struct {
 	// lastFailure is the reason of the latest attempt that reached no working replica. etcd's
 	// client retries such attempts, and in the end reports only that the deadline has passed.
 	lastFailure *atomic.Pointer[string]
+	// hasUnansweredWrite means that the latest write of etcd's client was sent, and got no definite answer.
+	hasUnansweredWrite *atomic.Bool
 }
 
 // addConnectionFlags adds the connection flags and --json to command and its subcommands.
 func addConnectionFlags(command *cobra.Command) *connectionOptions {
-	options := &connectionOptions{lastFailure: new(atomic.Pointer[string])}
+	options := &connectionOptions{lastFailure: new(atomic.Pointer[string]), hasUnansweredWrite: new(atomic.Bool)}
 	flags := command.PersistentFlags()
 	options.addTransportFlags(flags, "127.0.0.1:"+netaddr.DefaultClientPort)
 	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
@@ -166,11 +171,20 @@ func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, e
 	})
 }
 
-// recordFailure is a grpc.UnaryClientInterceptor that maintains lastFailure.
+// readMethodPattern matches the full names of the unary methods that change nothing.
+var readMethodPattern = regexp.MustCompile(`/(Range|Authenticate|Describe|Lease(Leases|TimeToLive)|(List|Measure)\w*|\w*(Get|List|Status))$`)
+
+// recordFailure is a grpc.UnaryClientInterceptor that maintains lastFailure and hasUnansweredWrite.
 func (o *connectionOptions) recordFailure(
 	ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
-	err := invoke(ctx, method, request, response, conn, options...)
+	// The address stays nil if no connection was chosen.
+	var server peer.Peer
+	err := invoke(ctx, method, request, response, conn, append(slices.Clip(options), grpc.Peer(&server))...)
+	if server.Addr != nil && !readMethodPattern.MatchString(method) {
+		code := status.Code(err)
+		o.hasUnansweredWrite.Store(code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Unavailable)
+	}
 	message := status.Convert(err).Message()
 	if reason, wasNotConnected := strings.CutPrefix(message, "latest balancer error: "); wasNotConnected || isUnavailable(err) {
 		o.lastFailure.Store(&reason)
@@ -182,12 +196,15 @@ func (o *connectionOptions) recordFailure(
 
 // runWithClient calls run with an open client, and adds advice to the error that it returns.
 func (o *connectionOptions) runWithClient(ctx context.Context, run func(client *clientv3.Client) error) error {
-	client, err := o.openClient(ctx)
+	store, err := o.openClient(ctx)
 	if err != nil {
 		return o.explainError(err)
 	}
-	defer client.Close()
-	return o.explainError(run(client))
+	defer store.Close()
+	if err = run(store); err != nil && o.hasUnansweredWrite.Load() {
+		err = fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	}
+	return o.explainError(err)
 }
 
 // newRequestContext returns a context for one request, limited by --timeout.

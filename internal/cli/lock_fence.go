@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -26,17 +27,37 @@ type fence struct {
 	Key       []byte `json:"key"`
 	Token     int64  `json:"token"`
 	ClusterID uint64 `json:"cluster_id,string"`
+	// Lease is set for the first key of a lock. A transfer keeps the token, but `lock` uses a lease for only one tenure.
+	Lease int64 `json:"lease,string,omitempty"`
+}
+
+// buildComparisons returns the conditions of fences. The other keys of a group prove its token.
+func buildComparisons(fences []fence) (comparisons []clientv3.Cmp) {
+	for index, held := range fences {
+		key := string(held.Key)
+		if held.Lease != 0 {
+			comparisons = append(comparisons, clientv3.Compare(clientv3.LeaseValue(key), "=", held.Lease))
+		}
+		if held.Lease == 0 || index+1 == len(fences) || fences[index+1].Token != held.Token || fences[index+1].Lease != 0 {
+			comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(key), "=", held.Token))
+		}
+	}
+	return comparisons
 }
 
 // fenceOptions holds the arguments of listFences, which a `lock` command passes on in the environment.
 type fenceOptions struct {
 	lockKey      string
 	fencingToken int64
+	lockLease    string
+	flags        *pflag.FlagSet
 }
 
 func (o *fenceOptions) addFenceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.lockKey, "lock-key", "", "write only while this lock key is held with --fencing-token")
 	command.Flags().Int64Var(&o.fencingToken, "fencing-token", 0, "create revision of --lock-key")
+	command.Flags().StringVar(&o.lockLease, "lock-lease", "", "lease of --lock-key in hexadecimal, which a transfer changes")
+	o.flags = command.Flags()
 }
 
 func readInheritedFences() (fences []fence, err error) {
@@ -61,9 +82,11 @@ func buildHolderEnvironment(ctx context.Context, holder *client.Lock) ([]string,
 	for _, key := range holder.Keys {
 		fences = append(fences, fence{Key: []byte(key), Token: holder.Token, ClusterID: response.Header.ClusterId})
 	}
+	fences[len(fences)-len(holder.Keys)].Lease = int64(holder.GetLease())
 	encodedFences, err := json.Marshal(fences)
 	return append(os.Environ(),
 		environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
+		environmentPrefix+"TENURE="+strconv.FormatInt(holder.Tenure, 10),
 		environmentPrefix+"LOCK_NAME="+holder.Name,
 		environmentPrefix+"LOCK_KEY="+holder.Key,
 		environmentPrefix+"LOCK_LEASE="+formatLease(int64(holder.GetLease())),
@@ -79,7 +102,8 @@ func confirmHolder(ctx context.Context, holder *client.Lock) (*clientv3.TxnRespo
 }
 
 // listFences returns the fence of --lock-key and --fencing-token, and those of all enclosing `lock` commands.
-func listFences(lockKey string, token int64) ([]fence, error) {
+func (o *fenceOptions) listFences() ([]fence, error) {
+	lockKey, token := o.lockKey, o.fencingToken
 	if (lockKey != "") != (token > 0) {
 		return nil, errors.New("--lock-key and a positive --fencing-token must be given together")
 	}
@@ -90,7 +114,13 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 	if slices.ContainsFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }) {
 		return fences, nil
 	}
-	return append(fences, fence{Key: []byte(lockKey), Token: token}), err
+	named := fence{Key: []byte(lockKey), Token: token}
+	// An enclosing `lock` passes on its own lease, which is not that of a key on the command line.
+	if o.lockLease != "" && err == nil &&
+		(!isFromEnvironment(o.flags.Lookup("lock-lease")) || isFromEnvironment(o.flags.Lookup("lock-key"))) {
+		named.Lease, err = parseLease("--lock-lease", o.lockLease)
+	}
+	return append(fences, named), err
 }
 
 // selectFences returns the fences of the cluster of store, because a transaction cannot compare the keys of another.
@@ -120,16 +150,15 @@ func commitFenced(
 	if err != nil {
 		return nil, err
 	}
-	allComparisons := slices.Clone(comparisons)
+	allComparisons := slices.Concat(comparisons, buildComparisons(fences))
 	allReads := slices.Clone(reads)
 	for _, held := range fences {
-		allComparisons = append(allComparisons, clientv3.Compare(clientv3.CreateRevision(string(held.Key)), "=", held.Token))
 		allReads = append(allReads, clientv3.OpGet(string(held.Key), clientv3.WithKeysOnly()))
 	}
 	response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
 	if errors.Is(err, rpctypes.ErrTooManyOps) {
 		return nil, fmt.Errorf("%w: the write needs %d comparisons, %d of them for locks: "+
-			"hold fewer locks, or raise the cluster's --max-txn-ops", err, len(allComparisons), len(fences))
+			"hold fewer locks, or raise the cluster's --max-txn-ops", err, len(allComparisons), len(allComparisons)-len(comparisons))
 	}
 	if err != nil || response.Succeeded {
 		return response, err
@@ -138,6 +167,10 @@ func commitFenced(
 		keyValues := response.Responses[len(reads)+index].GetResponseRange().GetKvs()
 		if len(keyValues) == 0 || keyValues[0].CreateRevision != held.Token {
 			return nil, fmt.Errorf("lock key %q %w %d", held.Key, errFenceLost, held.Token)
+		}
+		if held.Lease != 0 && keyValues[0].Lease != held.Lease {
+			return nil, fmt.Errorf("lock key %q %w %d and lease %s, as after a transfer",
+				held.Key, errFenceLost, held.Token, formatLease(held.Lease))
 		}
 	}
 	return response, nil

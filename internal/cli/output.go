@@ -63,6 +63,15 @@ func formatLease(leaseID int64) string {
 	return strconv.FormatInt(leaseID, 16)
 }
 
+// parseLease reads a result of formatLease from the flag flagName.
+func parseLease(flagName, text string) (int64, error) {
+	leaseID, err := strconv.ParseInt(text, 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s %q is not a hexadecimal lease ID", flagName, text)
+	}
+	return leaseID, nil
+}
+
 // keyValueJSON is the JSON form of a key. Bytes that are not UTF-8 go in the base64 fields.
 type keyValueJSON struct {
 	Key            *string `json:"key,omitempty"`

@@ -62,9 +62,16 @@ func promptForNewPassword(ctx context.Context, user string) (string, error) {
 	})
 }
 
-// readPasswordLine reads at most enough to tell that the line is too long.
+// singleByteReader keeps a bufio.Reader from reading past a delimiter.
+type singleByteReader struct{ io.Reader }
+
+func (r singleByteReader) Read(buffer []byte) (int, error) {
+	return r.Reader.Read(buffer[:min(len(buffer), 1)])
+}
+
+// readPasswordLine reads at most enough to tell that the line is too long. It leaves the next line to the next command.
 func readPasswordLine() (string, error) {
-	line, err := bufio.NewReader(io.LimitReader(os.Stdin, 2*maxPasswordBytes)).ReadString('\n')
+	line, err := bufio.NewReader(singleByteReader{io.LimitReader(os.Stdin, 2*maxPasswordBytes)}).ReadString('\n')
 	if err != nil && !errors.Is(err, io.EOF) {
 		return "", err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,8 +70,8 @@ func (o *putOptions) runPut(command *cobra.Command, store *client.Client, key, v
 	var err error
 	switch {
 	case command.Flags().Changed("lease"):
-		if leaseID, err = strconv.ParseInt(o.lease, 16, 64); err != nil {
-			return fmt.Errorf("--lease %q is not a hexadecimal lease ID", o.lease)
+		if leaseID, err = parseLease("--lease", o.lease); err != nil {
+			return err
 		}
 	case command.Flags().Changed("ttl"):
 		// If the write fails, the empty lease expires by itself.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
 	"quorate/internal/service/lock"
@@ -90,7 +91,7 @@ func newQueueSubmitCommand() *cobra.Command {
 }
 
 func (o *submitOptions) listQueueFences(command *cobra.Command, store *client.Client) ([]client.Fence, error) {
-	fences, err := listFences(o.lockKey, o.fencingToken)
+	fences, err := o.listFences()
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +100,7 @@ func (o *submitOptions) listQueueFences(command *cobra.Command, store *client.Cl
 	fences, err = selectFences(ctx, store, fences)
 	converted := make([]client.Fence, len(fences))
 	for index, held := range fences {
-		converted[index] = client.Fence{Key: string(held.Key), Token: held.Token}
+		converted[index] = client.Fence{Key: string(held.Key), Token: held.Token, Lease: clientv3.LeaseID(held.Lease)}
 	}
 	return converted, err
 }

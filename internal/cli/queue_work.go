@@ -94,12 +94,15 @@ func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name
 			return err
 		}
 		err = o.runJob(command, job)
-		// After an error, the claim ends with its lease.
-		_ = job.Release()
 		exitCode, hasExitCode := errors.AsType[exitCodeError](err)
-		// A command that cannot start would use up the attempts of every item.
-		canContinue := hasExitCode && !errors.Is(err, supervisor.ErrNotStarted) && !o.wasInterruptedByKeyboard
-		if !canContinue || finishedCount == o.jobCount || command.Context().Err() != nil {
+		// A failure of the worker is not the item's, and would use up the attempts of every item.
+		// After an error of either release, the claim ends with its lease.
+		if !hasExitCode || errors.Is(err, supervisor.ErrNotStarted) {
+			_ = job.ReleaseUnused()
+			return err
+		}
+		_ = job.Release()
+		if finishedCount == o.jobCount || o.wasInterruptedByKeyboard || command.Context().Err() != nil {
 			return err
 		}
 		if exitCode != 0 {
@@ -152,6 +155,8 @@ func (o *workOptions) completeJob(command *cobra.Command, job *client.Job, opera
 		return exitCodeError(0)
 	case job.Context().Err() != nil || errors.Is(err, client.ErrOutcomeUnknown):
 		return reportFailure(command, exitLockLost, "the completion of item %q was not confirmed: %v", job.ID, err)
+	case !client.IsWorkerRejection(err):
+		return reportFailure(command, 1, "the completion of item %q was rejected: %v", job.ID, err)
 	default:
 		return fmt.Errorf("complete item %q: %w", job.ID, o.explainError(err))
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/admin"
 	"quorate/internal/state/fsm"
@@ -20,21 +22,18 @@ func newUpgradeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	options := addConnectionFlags(finalize)
-	var request admin.VersionRequest
+	request := admin.VersionRequest{Version: fsm.NewestVersion}
 	addAmbiguousFlag(finalize, &request.AmbiguousContenders)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			if err := checkEndpointRelease(command.Context(), options, client); err != nil {
-				return err
-			}
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
-			info, err := admin.FinalizeUpgradeMethod.SendRequest(ctx, client.ActiveConnection(), request)
+			info, err := admin.FinalizeVersionMethod.SendRequest(ctx, client.ActiveConnection(), request)
 			switch {
+			case status.Code(err) == codes.Unimplemented:
+				return fmt.Errorf("an endpoint runs a release that does not support cluster version %d: upgrade it", request.Version)
 			case err != nil:
 				return err
-			case info.SupportedVersion < fsm.NewestVersion:
-				return describeOlderEndpoint(info)
 			case options.isJSON:
 				return printJSON(command.OutOrStdout(), info)
 			}
@@ -45,20 +44,6 @@ func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "upgrade", Short: "Complete an upgrade of the cluster"}
 	command.AddCommand(finalize)
 	return command
-}
-
-// checkEndpointRelease precedes the request, because an earlier release would raise the cluster to its own newest version.
-func checkEndpointRelease(ctx context.Context, options *connectionOptions, client *clientv3.Client) error {
-	info, err := requestVersion(ctx, options, client, admin.DescribeVersionMethod)
-	if err == nil && info.SupportedVersion < fsm.NewestVersion {
-		return describeOlderEndpoint(info)
-	}
-	return err
-}
-
-func describeOlderEndpoint(info admin.VersionInfo) error {
-	return fmt.Errorf("the endpoint runs a release that supports cluster version %d, expected %d: upgrade it",
-		info.SupportedVersion, fsm.NewestVersion)
 }
 
 func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method admin.VersionMethod) (admin.VersionInfo, error) {

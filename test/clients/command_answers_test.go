@@ -1,7 +1,12 @@
 package clients
 
 import (
+	"io"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"quorate/internal/testutil"
@@ -28,5 +33,85 @@ func TestStatusThroughSocketDoesNotCallHealthyClusterUnavailable(t *testing.T) {
 		process := cluster.NewProcess(t, command, command, "--endpoints", socket)
 		process.Start()
 		expectExit(t, process, 1, "quorate: "+pattern+".*--cacert.*")
+	}
+}
+
+func TestWritesOfFormerHolderFailAfterTransfer(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"a"}, {"a", "b"}} {
+		c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+		startHolder := func(flag string) (*cluster.Process, func() []string) {
+			path := filepath.Join(t.TempDir(), "environment")
+			holder := startCommand(t, c, slices.Concat([]string{"lock", flag}, names,
+				[]string{"--", "sh", "-c", `env | grep ^QUORATE_ > "$0"; echo "$QUORATE_TENURE started"; exec sleep 90`, path})...)
+			return holder, func() []string {
+				holder.WaitForLog("started")
+				return strings.Split(strings.TrimSpace(string(testutil.RequireResult(os.ReadFile(path))(t))), "\n")
+			}
+		}
+		expectWrites := func(environment []string, expectedCode int) {
+			t.Helper()
+			withoutList := slices.DeleteFunc(slices.Clone(environment), func(variable string) bool {
+				return strings.HasPrefix(variable, "QUORATE_HELD_LOCKS=")
+			})
+			for _, variables := range [][]string{environment, withoutList} {
+				for _, arguments := range []string{"put key value", "queue submit q value"} {
+					write := cluster.BuildCommand(t.Context(), nil, strings.Fields(arguments)...)
+					write.Env = append(write.Environ(), variables...)
+					if output, _ := write.CombinedOutput(); write.ProcessState.ExitCode() != expectedCode {
+						t.Errorf("%s exited with %d, expected %d: %s", arguments, write.ProcessState.ExitCode(), expectedCode, output)
+					}
+				}
+			}
+		}
+		former, readFormer := startHolder("--transfer")
+		expectWrites(readFormer(), 0)
+		successor, readSuccessor := startHolder("--adopt")
+		cluster.WaitForKeyCount(t, c.NewClient(), "a/successor", 1)
+		former.SendSignal(syscall.SIGTERM)
+		expectWrites(readSuccessor(), 0)
+		expectWrites(readFormer(), 76)
+		if first, second := waitForProcessIDs(t, former)[0], waitForProcessIDs(t, successor)[0]; first >= second {
+			t.Errorf("the tenures are %d and %d, expected the successor's to be higher", first, second)
+		}
+	}
+}
+
+func TestEachUserCommandReadsOnlyItsLineOfPasswords(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	path := filepath.Join(t.TempDir(), "passwords")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("first\nsecond\r\nthird\n"), 0o600))
+	passwords := testutil.RequireResult(os.Open(path))(t)
+	defer passwords.Close()
+	for _, user := range []string{"alice", "bob"} {
+		addition := cluster.BuildCommand(t.Context(), nil, "user", "add", user, "--endpoints", c.GetEndpoints()[0])
+		addition.Stdin = passwords
+		if output, err := addition.CombinedOutput(); err != nil {
+			t.Fatalf("add %s: %v: %s", user, err, output)
+		}
+	}
+	if remainder := string(testutil.RequireResult(io.ReadAll(passwords))(t)); remainder != "third\n" {
+		t.Errorf("the unread input is %q, expected the third line", remainder)
+	}
+}
+
+func TestUnansweredAdministrativeWriteMayHaveBeenApplied(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	for _, follower := range c.ListReplicasExcept(leader) {
+		follower.Kill()
+	}
+	const sentence = "may or may not have been applied"
+	for commandLine, isExpected := range map[string]bool{
+		"role add r --endpoints " + leader.ClientAddress:                          true,
+		"role list --endpoints " + leader.ClientAddress:                           false,
+		"role add r --endpoints " + c.ListReplicasExcept(leader)[0].ClientAddress: false,
+	} {
+		_, err := cluster.RunQuorate(strings.Fields(commandLine + " --timeout 3s")...)
+		if err == nil || strings.Contains(err.Error(), sentence) != isExpected {
+			t.Errorf("%s returned %v, expected a failure for which %q is %t", commandLine, err, sentence, isExpected)
+		}
 	}
 }

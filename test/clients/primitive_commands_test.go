@@ -127,7 +127,7 @@ func TestQueueWorkerExitsIfItsCommandCannotStart(t *testing.T) {
 	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
 	expectExit(t, startCommand(t, c, "queue", "work", "q", "--", path), 127, "quorate: command not started[^\n]*")
 	expectExit(t, startCommand(t, c, "queue", "work", "q", "--jobs", "2", "--", "sh", "-c", "exit 127"), 127,
-		`quorate: attempt 2 of item "a" ended with the exit code 127`)
+		`quorate: attempt 1 of item "a" ended with the exit code 127`)
 }
 
 func TestQueueCommandsRunEachJobInOrderOfPriority(t *testing.T) {

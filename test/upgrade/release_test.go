@@ -32,9 +32,11 @@ var (
 		newRelease("0.3", "0f4185e", fsm.VersionQuotas),
 	}
 	previousRelease = newRelease("0.4", "1a5c2a9d", fsm.VersionContenders)
-	releases        = append(olderReleases, previousRelease)
+	// coordinationRelease and previousRelease can run beside this one.
+	coordinationRelease = newRelease("0.5", "5fa978d6", fsm.VersionCoordination)
+	releases            = append(olderReleases, previousRelease, coordinationRelease)
 	// currentRelease is the working tree.
-	currentRelease = release{"0.5", fsm.NewestVersion, buildOnce("0.5",
+	currentRelease = release{"0.6", fsm.NewestVersion, buildOnce("0.6",
 		`go build -buildvcs=false -o "$0" ../../cmd/quorate ./testdata/lockworker && ln -s "$PWD/../../python" "$0"`)}
 
 	buildDirectory = filepath.Join(os.TempDir(), "quorate-releases-"+rand.Text())

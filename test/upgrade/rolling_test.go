@@ -21,6 +21,8 @@ type loadedCluster struct {
 	*cluster.Cluster
 	t        *testing.T
 	recorder *audit.Recorder
+	// previous is the release from which the cluster is upgraded.
+	previous release
 	// journals has one lock for each of workerKinds.
 	journals []*lockJournal
 	// tryLockJournal has only packages and a try-lock, because the queues of etcd's API ignore a try-lock.
@@ -72,9 +74,12 @@ func (c *loadedCluster) requireFinalizeFails(expectedText string) {
 	}
 }
 
-// requireCoordinationFails checks the error of the new calls before the upgrade is finalized.
+// requireCoordinationFails checks the error of the new calls before an upgrade from release 0.4 is finalized.
 func (c *loadedCluster) requireCoordinationFails(addresses ...string) {
 	c.t.Helper()
+	if c.previous.version >= fsm.VersionCoordination {
+		return
+	}
 	for _, address := range addresses {
 		client, ctx := c.NewClient(address), testutil.NewContext(c.t)
 		request := &coordinationpb.AcquireRequest{Name: []byte("early"), Epoch: 1}
@@ -109,13 +114,13 @@ func (c *loadedCluster) startLockWorkers(paths [][]string) {
 		c.journals = append(c.journals, journal)
 		getPath := func() []string { return paths[(lockIndex+len(journal.workerNames))%len(paths)] }
 		for _, kind := range workerKinds {
-			journal.startWorker(previousRelease, kind, getPath()...)
+			journal.startWorker(c.previous, kind, getPath()...)
 		}
 		journal.startEtcdWorker("mutex", c.NewClient(getPath()...), lockWithStockMutex)
 		journal.startEtcdWorker("service", c.NewClient(getPath()...), lockWithService)
 	}
 	c.tryLockJournal = newLockJournal(c.t, "upgrade/try", ttlSeconds, environment...)
-	c.tryLockJournal.startWorker(previousRelease, goWorker, paths[0]...)
+	c.tryLockJournal.startWorker(c.previous, goWorker, paths[0]...)
 	c.tryLockJournal.startEtcdWorker("try-lock", c.NewClient(paths[1]...), tryLockOnce)
 }
 
@@ -136,7 +141,7 @@ func (c *loadedCluster) finalizeWhileLocksAreHeld(paths [][]string) {
 	c.t.Helper()
 	var releaseFuncs []func()
 	for index, journal := range c.journals {
-		releaseFuncs = append(releaseFuncs, journal.holdLock(previousRelease.getWorkerName(workerKinds[index])))
+		releaseFuncs = append(releaseFuncs, journal.holdLock(c.previous.getWorkerName(workerKinds[index])))
 		c.waitForContenders(journal)
 	}
 	finalizeUpgrade(c.t, c.Cluster)
@@ -165,10 +170,13 @@ func (c *loadedCluster) waitForContenders(journal *lockJournal) {
 }
 
 func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
-	t.Parallel()
-	previousPrefix := previousRelease.getCommandPrefix(t)
+	runForEachRelease(t, []release{previousRelease, coordinationRelease}, checkUpgradeUnderLoad)
+}
+
+func checkUpgradeUnderLoad(t *testing.T, previous release) {
+	previousPrefix := previous.getCommandPrefix(t)
 	options := cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}}
-	c := &loadedCluster{t: t, Cluster: previousRelease.startCluster(t, options)}
+	c := &loadedCluster{t: t, previous: previous, Cluster: previous.startCluster(t, options)}
 	first, second, third := c.Replicas[0], c.Replicas[1], c.Replicas[2]
 	previousRack, previousHost := c.startProxyPair(previousPrefix, previousPrefix)
 	_, hostBehindNewRack := c.startProxyPair(nil, previousPrefix)
@@ -177,22 +185,27 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	proxies := []string{
 		previousHost.ClientAddress, hostBehindNewRack.ClientAddress, hostBehindPreviousRack.ClientAddress,
 	}
-	c.recorder = testutil.RequireResult(audit.StartRecorder(audit.Config{
+	config := audit.Config{
 		Replicas: c.GetEndpoints(), Proxies: proxies,
 		TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
-	}))(t)
+	}
+	if previous.version >= fsm.VersionCoordination {
+		config.Coordination = audit.CoordinationFull
+		config.HasPrimitives = true
+	}
+	c.recorder = testutil.RequireResult(audit.StartRecorder(config))(t)
 	defer c.recorder.Close()
 	c.startLockWorkers([][]string{proxies[:1], proxies[1:2], proxies[2:], c.GetEndpoints()})
 	c.waitForProgress(proxies)
 
 	t.Log("mixed cluster, led by each release")
 	c.restartSequentially(nil, first, second)
-	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, fsm.VersionContenders))
+	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, previous.version))
 	c.rebuildFollower(first, third)
 	c.requireCoordinationFails(first.ClientAddress)
 	c.rebuildFollower(third, first)
 	time.Sleep(hashCheckInterval)
-	waitForVersion(t, c.Cluster, fsm.VersionContenders)
+	waitForVersion(t, c.Cluster, previous.version)
 	c.waitForProgress(proxies)
 
 	t.Log("upgrade without finalizing, and roll back")
@@ -200,7 +213,7 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	c.requireFinalizeFails("does not answer")
 	third.CommandPrefix = nil
 	c.waitForProgress(proxies)
-	waitForVersion(t, c.Cluster, fsm.VersionContenders)
+	waitForVersion(t, c.Cluster, previous.version)
 	c.requireCoordinationFails(third.ClientAddress, newProxy.ClientAddress)
 	c.restartSequentially(previousPrefix, c.Replicas...)
 	c.waitForProgress(proxies)
@@ -218,7 +231,7 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", fsm.VersionContenders, fsm.NewestVersion))
+	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", previous.version, fsm.NewestVersion))
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {
@@ -262,19 +275,24 @@ func TestNewClusterStartsAtVersionThatAllFoundersSupport(t *testing.T) {
 	t.Parallel()
 	waitForVersion(t, cluster.Start(t, cluster.Options{}), fsm.NewestVersion)
 	for previousIndex := range 2 {
-		mixed := cluster.New(t, cluster.Options{})
-		mixed.Replicas[previousIndex].CommandPrefix = previousRelease.getCommandPrefix(t)
-		mixed.StartAll()
-		waitForVersion(t, mixed, previousRelease.version)
+		for _, previous := range []release{previousRelease, coordinationRelease} {
+			mixed := cluster.New(t, cluster.Options{})
+			mixed.Replicas[previousIndex].CommandPrefix = previous.getCommandPrefix(t)
+			mixed.StartAll()
+			waitForVersion(t, mixed, previous.version)
+		}
 	}
 }
 
 // With a member down, the others can elect a leader only if their witnesses are valid.
 func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) {
-	t.Parallel()
-	c := previousRelease.startCluster(t, cluster.Options{})
+	runForEachRelease(t, []release{previousRelease, coordinationRelease}, checkWitnessSurvives)
+}
+
+func checkWitnessSurvives(t *testing.T, previous release) {
+	c := previous.startCluster(t, cluster.Options{})
 	c.Replicas[2].Stop()
-	for _, commandPrefix := range [][]string{nil, previousRelease.getCommandPrefix(t), nil} {
+	for _, commandPrefix := range [][]string{nil, previous.getCommandPrefix(t), nil} {
 		// Both replicas store their witness before they acknowledge this write.
 		cluster.WaitUntil(t, "a write commits", func() error {
 			_, err := c.RunQuorate("put", "key", "value")

@@ -20,6 +20,8 @@ type VersionMethod = rpc.JSONMethod[VersionRequest, VersionInfo]
 
 // VersionRequest has the options of FinalizeUpgradeMethod.
 type VersionRequest struct {
+	// Version, unless it is 0, must be the replica's SupportedVersion.
+	Version             fsm.Version         `json:"version,omitempty"`
 	AmbiguousContenders fsm.AmbiguousChoice `json:"ambiguous_contenders,omitempty"`
 }
 
@@ -28,6 +30,8 @@ const (
 	DescribeVersionMethod VersionMethod = "/quorate.Version/Describe"
 	// FinalizeUpgradeMethod raises the cluster version to the replica's SupportedVersion. It needs the root role.
 	FinalizeUpgradeMethod VersionMethod = "/quorate.Version/Finalize"
+	// FinalizeVersionMethod is FinalizeUpgradeMethod, but absent from the releases that ignore VersionRequest.Version.
+	FinalizeVersionMethod VersionMethod = "/quorate.Version/FinalizeVersion"
 )
 
 // VersionInfo describes a replica's release, its applied cluster version, its TLS files and its placement.
@@ -73,20 +77,34 @@ func (s *Service) RegisterVersion(router *rpc.Router, promises PromiseCollector,
 	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ VersionRequest) (VersionInfo, error) {
 		return describeVersion(s.access.AuthorizeDiagnosticCall(ctx))
 	})
-	FinalizeUpgradeMethod.RegisterHandler(router, func(ctx context.Context, request VersionRequest) (VersionInfo, error) {
-		return describeVersion(s.finalizeUpgrade(ctx, promises, request))
-	})
+	for _, method := range []VersionMethod{FinalizeUpgradeMethod, FinalizeVersionMethod} {
+		method.RegisterHandler(router, func(ctx context.Context, request VersionRequest) (VersionInfo, error) {
+			return describeVersion(s.finalizeUpgrade(ctx, promises, request))
+		})
+	}
 }
 
 // finalizeUpgrade may overlap a membership change: a new member adopts the promise before it receives any entry.
 func (s *Service) finalizeUpgrade(ctx context.Context, promises PromiseCollector, request VersionRequest) (err error) {
 	logOutcome := s.audit.BeginAction(ctx, "upgrade.finalize")
 	defer func() { logOutcome(err) }()
-	if _, err := s.access.ConfirmRoot(ctx); err != nil || s.node.Machine.GetVersion() == fsm.NewestVersion {
+	if _, err := s.access.ConfirmRoot(ctx); err != nil {
 		return err
 	}
+	if request.Version != 0 && request.Version != fsm.NewestVersion {
+		return status.Errorf(codes.FailedPrecondition, "the replica supports cluster version %d, and the command %d: "+
+			"use the same release for both", fsm.NewestVersion, request.Version)
+	}
+	if s.node.Machine.GetVersion() == fsm.NewestVersion {
+		return nil
+	}
+	// From VersionCoordination, an import or an earlier finalization has decided every key.
+	ambiguousContenders := s.node.Machine.ListAmbiguousContenders()
+	if s.node.Machine.GetVersion() >= fsm.VersionCoordination {
+		ambiguousContenders = nil
+	}
 	// A promise prevents a rollback, so every refusal precedes it.
-	contenders, err := request.AmbiguousContenders.SelectContenders(s.node.Machine.ListAmbiguousContenders())
+	contenders, err := request.AmbiguousContenders.SelectContenders(ambiguousContenders)
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}

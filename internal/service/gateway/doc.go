@@ -7,6 +7,7 @@
 //
 //   - Numbers: A revision or an ID of a million or more whose notation omits digits, such as 1.7994001910711e+15, is
 //     refused. Pass on the string that you received.
+//   - Enums: An unknown name is refused instead of being read as the first value.
 //   - Prefixes: /v3beta/ and /v3alpha/ both work.
 //   - Streams: Each message is one HTTP chunk, except large ones under memory pressure. There is no WebSocket form.
 //   - Identity: The Authorization header, or else the common name of the client certificate.

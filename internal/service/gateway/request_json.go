@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"quorate/internal/wire"
 )
@@ -52,18 +54,50 @@ func (m *exactMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 }
 
 func (m *exactMarshaler) decodeDocument(document []byte, request any) error {
-	if err := checkExactNumbers(document); err != nil {
-		return err
+	if message, isMessage := request.(proto.Message); isMessage {
+		return m.decodeMessage(document, message)
 	}
-	return m.Unmarshal(document, request)
+	return fmt.Errorf("decode a request: its type is %T, expected proto.Message", request)
 }
 
-// decodeMessage is decodeDocument for a text that must hold exactly one document.
+// decodeMessage ignores unknown fields, as etcd does. text must hold exactly one document.
 func (m *exactMarshaler) decodeMessage(text []byte, request proto.Message) error {
 	if err := checkExactNumbers(text); err != nil {
 		return err
 	}
-	return m.UnmarshalOptions.Unmarshal(text, request)
+	if protojson.Unmarshal(text, request) == nil {
+		return nil
+	}
+	var document any
+	if err := cmp.Or(m.UnmarshalOptions.Unmarshal(text, request), json.Unmarshal(text, &document)); err != nil {
+		return err
+	}
+	return checkEnumNames(document, request.ProtoReflect().Descriptor())
+}
+
+// checkEnumNames refuses an unknown name in an enum field. DiscardUnknown would leave the field 0, which turns a
+// misspelled NOT_EQUAL into EQUAL.
+func checkEnumNames(document any, descriptor protoreflect.MessageDescriptor) error {
+	object, _ := document.(map[string]any)
+	for name, value := range object {
+		field := cmp.Or(descriptor.Fields().ByJSONName(name), descriptor.Fields().ByTextName(name))
+		elements, isList := value.([]any)
+		if !isList {
+			elements = []any{value}
+		}
+		for _, element := range elements {
+			switch text, isText := element.(string); {
+			case field == nil:
+			case field.Message() != nil:
+				if err := checkEnumNames(element, field.Message()); err != nil {
+					return err
+				}
+			case field.Enum() != nil && isText && field.Enum().Values().ByName(protoreflect.Name(text)) == nil:
+				return fmt.Errorf("%s is %.64q, which is not a name of the enum %s", name, text, field.Enum().FullName())
+			}
+		}
+	}
+	return nil
 }
 
 // decodeStrictly is decodeDocument for Quorate's own methods.

@@ -9,8 +9,8 @@ const MinClusterVersion = 4
 // checkRelease refuses a peer of release 0.3 or earlier.
 func checkRelease(remote hello) error {
 	if remote.SupportedVersion < MinClusterVersion {
-		return fmt.Errorf("%q runs release 0.%d, which cannot run beside release 0.5: "+
-			"stop all replicas, and then start all of them with release 0.5", remote.Name, remote.SupportedVersion)
+		return fmt.Errorf("%q runs release 0.%d, which cannot run beside release 0.6: "+
+			"stop all replicas, and then start all of them with release 0.6", remote.Name, remote.SupportedVersion)
 	}
 	return nil
 }
@@ -22,7 +22,7 @@ func checkFinalized(local, remote hello) error {
 	if remote.SupportedVersion == MinClusterVersion && promisedVersion < MinClusterVersion {
 		return fmt.Errorf("%q runs release 0.4 below cluster version %d: "+
 			"run `quorate upgrade finalize` of release 0.4 first, "+
-			"or stop all replicas, and then start all of them with release 0.5", remote.Name, MinClusterVersion)
+			"or stop all replicas, and then start all of them with release 0.6", remote.Name, MinClusterVersion)
 	}
 	return nil
 }
