@@ -33,6 +33,10 @@ func (d *descendantSet) reapChildren(childID int, continuesAfterChild bool) <-ch
 			d.reapMutex.Unlock()
 			switch {
 			case errors.Is(err, syscall.ECHILD):
+				if childID != 0 {
+					// The zero value of a closed channel would mean success.
+					statuses <- syscall.WaitStatus(syscall.SIGKILL)
+				}
 				return
 			case processID > 0 && processID == childID:
 				statuses <- waitStatus

@@ -189,14 +189,13 @@ func (g *guard) enforceSchedules(
 			// The signals can truncate the output.
 			exitCode = signalExitCodeBase + int(syscall.SIGTERM)
 		}
-		isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime)
-		if isKillDue && isNamespaceInit() {
+		switch isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime); {
+		case isKillDue && isNamespaceInit():
 			// The end of this process kills all others, also those that it may not signal.
 			return exitCode
-		}
-		if isKillDue {
+		case isKillDue:
 			killLimiter.Do(func() { g.descendants.sendSignals(syscall.SIGKILL) })
-		} else if now >= bindTime {
+		case now >= bindTime:
 			g.bindings.bindDescendants(g.descendants)
 			bindTime = now + groupBindInterval
 		}

@@ -192,11 +192,7 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 		case <-s.outputEnd:
 			s.outputEnd = nil
 			s.schedule.IsOutputOpen = false
-		case status, isOpen := <-statuses:
-			if !isOpen {
-				// Without a status the command has not succeeded.
-				status = syscall.WaitStatus(syscall.SIGKILL)
-			}
+		case status := <-statuses:
 			if status.Stopped() {
 				_ = syscall.Kill(s.guardID, syscall.SIGCONT)
 				continue

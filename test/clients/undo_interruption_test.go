@@ -172,7 +172,7 @@ func TestUndoKeepsKeyThatHadLeaseWithinRange(t *testing.T) {
 	firstRevision := commitOperations(t, f.client, clientv3.OpPut("jobs/report", "claimed", clientv3.WithLease(lease)))
 	lastRevision := testutil.RequireResult(f.client.Revoke(t.Context(), lease))(t).Header.Revision
 	for _, arguments := range []string{fmt.Sprint(firstRevision, "-", lastRevision), fmt.Sprint(firstRevision, " --overwrite")} {
-		expectExit(t, f.startUndo(f.address, arguments), 0, "keep-leased\tjobs/report\n.*wrote 0 keys.*")
+		expectExit(t, f.startUndo(f.address, arguments), 2, "keep-leased\tjobs/report\n.*nothing written.*")
 	}
 	requireValues(t, f.client, map[string]string{})
 }

@@ -18,7 +18,7 @@ import (
 	"quorate/test/cluster"
 )
 
-const stopAllAdvice = "stop all replicas, and then start all of them with release 0.5"
+const stopAllAdvice = "stop all replicas, and then start all of them with release 0.6"
 
 // commitOnAll writes key through each replica, and reads it there, so that each has saved its witness.
 func commitOnAll(t *testing.T, c *cluster.Cluster, key string) {
