@@ -11,6 +11,9 @@
 // limit. Incomplete requests can take as much again as the output budget, from the other 10%. Watches are not in the
 // sum, and can take twice the output budget.
 //
+// The quota counts all tables. The 256 MiB cover the program, the queues of the log, 16 MiB of write sessions, and the
+// amounts by which workers can exceed the quota and a burst the history size.
+//
 // The sum holds during a rebuild and a backup, because what does not fit goes to the data directory. Leave room there
 // for a second copy of the data.
 //

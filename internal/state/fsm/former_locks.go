@@ -9,9 +9,17 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/coord"
 	"quorate/internal/state/lease"
+	"quorate/internal/state/mvcc"
 )
 
 // The methods of this file edit the state of a machine that is not part of a cluster. See journal/restore-history.md.
+
+// EndFormerLocks rewrites the leased keys in batches, and compacts once their former versions exceed a bound, so that
+// neither the restore nor its snapshot holds them twice.
+const (
+	renumberingBatchBytes      = 1 << 20
+	maxRenumberingHistoryBytes = 8 << 20
+)
 
 // AddAncestors records that the state descends from these clusters, so that their clients follow the new one.
 func (m *Machine) AddAncestors(clusterIDs ...uint64) {
@@ -40,7 +48,7 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 		return time.Duration(max(maxSeconds, maxLeaseSeconds)) * time.Second
 	}
 	// A contender can be older than VersionCoordination.
-	for _, stored := range m.listLeasedKeysAndContenders() {
+	for stored := range m.visitLeasedKeysAndContenders {
 		if stored.Lease != 0 && coord.IsContender(&stored) {
 			maxSeconds = max(maxSeconds, m.leases.Peek(stored.Lease).TTLSeconds)
 		}
@@ -48,57 +56,101 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 	return time.Duration(maxSeconds) * time.Second
 }
 
-func (m *Machine) listLeasedKeysAndContenders() (selected []kv.KeyValue) {
+// visitLeasedKeysAndContenders is an iterator in key order.
+func (m *Machine) visitLeasedKeysAndContenders(visit func(kv.KeyValue) bool) {
 	m.store.Begin().Scan([]byte{0}, []byte{0}, func(stored kv.KeyValue) bool {
-		if stored.Lease != 0 || coord.IsContender(&stored) {
-			selected = append(selected, stored)
-		}
-		return true
+		return (stored.Lease == 0 && !coord.IsContender(&stored)) || visit(stored)
 	})
-	return selected
 }
 
 // EndFormerLocks follows PrepareNewCluster if the state may lack later changes of the former cluster. It deletes all
 // contenders with their guards and markers, gives the other leased keys new revisions, makes all leases unrenewable,
 // and starts the restore delay. It updates no derived index, so the machine may only be read or captured afterwards.
 func (m *Machine) EndFormerLocks(delay time.Duration) {
-	keys := m.listLeasedKeysAndContenders()
-	contenderKeys := map[string]bool{}
-	for _, stored := range keys {
-		if coord.IsContender(&stored) {
-			contenderKeys[string(stored.Key)] = true
+	maxHistoryBytes := m.store.GetSizes().HistoryBytes + maxRenumberingHistoryBytes
+	for keys := m.listFormerKeys(); len(keys) > 0; {
+		keys = keys[m.replaceFormerKeys(keys):]
+		if m.store.GetSizes().HistoryBytes > maxHistoryBytes {
+			// The current revision is above every compaction.
+			_ = m.store.Compact(m.store.GetRevision())
+			maxHistoryBytes = maxRenumberingHistoryBytes
+		}
+		for m.store.ReclaimMemory() {
 		}
 	}
-	var retainedKeys []kv.KeyValue
-	transaction := m.store.Begin()
-	for _, stored := range keys {
-		belongsToContender := contenderKeys[string(stored.Value)] && isGuardOrMarker(stored.Key, stored.Value)
-		if coord.IsContender(&stored) || belongsToContender {
-			m.releaseQuota(transaction, stored.Key, nil)
-		} else {
-			retainedKeys = append(retainedKeys, stored)
-		}
-		transaction.DeleteRange(stored.Key, nil, func(kv.KeyValue) {})
-	}
-	transaction.Commit()
 	m.locks.Groups.Clear()
-	m.recreateKeys(retainedKeys)
 	m.returnFormerClaims()
 	m.makeLeasesUnrenewable()
 	m.origin.Store(&Origin{AncestorIDs: m.GetOrigin().AncestorIDs, DelayEnd: m.GetLogTime() + delay})
 }
 
-// isGuardOrMarker reports whether key is the name of the lock of contenderKey, or is below contenderKey.
-func isGuardOrMarker(key, contenderKey []byte) bool {
-	return bytes.Equal(slices.Concat(key, []byte("/")), kv.GetQueuePrefix(contenderKey)) ||
-		bytes.HasPrefix(key, slices.Concat(contenderKey, []byte("/")))
+// formerKey is a key that EndFormerLocks deletes. It refers to no record, so that their memory can be reclaimed.
+type formerKey struct {
+	// createRevision is 0 for a key of a lock, which is not created again.
+	createRevision int64
+	id             mvcc.KeyID
 }
 
-// recreateKeys keeps the order of the create revisions, by which clients order queues of their own.
-func (m *Machine) recreateKeys(keys []kv.KeyValue) {
-	slices.SortStableFunc(keys, func(left, right kv.KeyValue) int {
-		return cmp.Compare(left.CreateRevision, right.CreateRevision)
+// listFormerKeys returns the order of the create revisions, by which clients order queues of their own.
+func (m *Machine) listFormerKeys() (keys []formerKey) {
+	for stored := range m.visitLeasedKeysAndContenders {
+		key := formerKey{id: m.store.FindKeyID(stored.Key)}
+		if !m.belongsToLock(&stored) {
+			key.createRevision = stored.CreateRevision
+		}
+		keys = append(keys, key)
+	}
+	slices.SortStableFunc(keys, func(left, right formerKey) int {
+		return cmp.Compare(left.createRevision, right.createRevision)
 	})
+	return keys
+}
+
+// belongsToLock reports whether stored is a contender, or the guard or a marker of one.
+func (m *Machine) belongsToLock(stored *kv.KeyValue) bool {
+	if coord.IsContender(stored) {
+		return true
+	}
+	if !isGuardOrMarker(stored.Key, stored.Value) {
+		return false
+	}
+	owner := m.store.GetUncommitted(stored.Value)
+	return coord.IsContender(&owner)
+}
+
+// replaceFormerKeys deletes the first keys in one revision, creates those of no lock again, and returns their number.
+// It does not separate the keys of one create revision.
+func (m *Machine) replaceFormerKeys(keys []formerKey) (keyCount int) {
+	var retainedKeys []kv.KeyValue
+	var batchBytes int64
+	transaction := m.store.Begin()
+	for index, key := range keys {
+		if batchBytes >= renumberingBatchBytes && (key.createRevision == 0 || key.createRevision != keys[index-1].createRevision) {
+			break
+		}
+		stored := m.store.GetUncommitted(m.store.GetKey(key.id))
+		if key.createRevision == 0 {
+			m.releaseQuota(transaction, stored.Key, nil)
+		} else {
+			retainedKeys = append(retainedKeys, stored)
+		}
+		transaction.DeleteRange(stored.Key, nil, func(kv.KeyValue) {})
+		batchBytes += mvcc.GetLiveBytes(&stored)
+		keyCount++
+	}
+	transaction.Commit()
+	m.recreateKeys(retainedKeys)
+	return keyCount
+}
+
+// isGuardOrMarker reports whether key is the name of the lock of contenderKey, or is below contenderKey.
+func isGuardOrMarker(key, contenderKey []byte) bool {
+	suffix, isBelow := bytes.CutPrefix(key, contenderKey)
+	return bytes.Equal(key, coord.ParseName(contenderKey)) || (isBelow && bytes.HasPrefix(suffix, []byte("/")))
+}
+
+// recreateKeys takes keys in the order of their create revisions, and keeps that.
+func (m *Machine) recreateKeys(keys []kv.KeyValue) {
 	transaction := m.store.Begin()
 	for index, stored := range keys {
 		if index > 0 && stored.CreateRevision != keys[index-1].CreateRevision {

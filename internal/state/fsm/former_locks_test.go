@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -159,5 +160,31 @@ func TestRestoreReleasesQuotaOfDeletedContenders(t *testing.T) {
 	m.acquireLock("job", 1)
 	if actual := m.restoreAsNewCluster(0).quotas.Encode(); !slices.Equal(actual, expected) {
 		t.Errorf("the restored quotas are %x, expected %x as before the lock", actual, expected)
+	}
+}
+
+func TestRestoreHoldsLeasedKeysOnlyOnce(t *testing.T) {
+	const keyCount, valueBytes = 4000, 10_000
+	m := newLockMachine(t)
+	m.acquireLock("job", 1)
+	var expectedKeys []string
+	for index := range keyCount {
+		key := fmt.Sprint("key", keyCount-index)
+		m.applyRequest(&pb.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes), Lease: 1})
+		expectedKeys = append(expectedKeys, key)
+	}
+	restored := m.restoreAsNewCluster(0)
+	restored.requireKeyCount(keyCount)
+	previousRevision := int64(restoredRevision)
+	for _, key := range expectedKeys {
+		stored := restored.getStoredKey(key)
+		if stored.CreateRevision <= previousRevision || len(stored.Value) != valueBytes {
+			t.Fatalf("key %q has create revision %d and %d bytes, expected above %d and %d",
+				key, stored.CreateRevision, len(stored.Value), previousRevision, valueBytes)
+		}
+		previousRevision = stored.CreateRevision
+	}
+	if sizes := restored.store.GetSizes(); sizes.AllocatedBytes > sizes.LiveBytes*3/2 {
+		t.Errorf("the restored store has the sizes %+v, expected at most 1.5 times its live bytes", sizes)
 	}
 }
