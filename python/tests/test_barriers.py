@@ -1,14 +1,17 @@
 """Barriers and counters."""
 
 import asyncio
+import copy
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, Deployment, Interceptors, Send, lose_next_call, run_async, wait_until
+from conftest import TIMEOUT, Deployment, Interceptors, Send, lose_next_call, run_async, send_request, wait_until
 from google.protobuf.message import Message
 
 import quorate
+from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
+from quorate._link import COORDINATION_SERVICE
 
 
 def test_counter_returns_each_sum_once(client: quorate.Client) -> None:
@@ -81,3 +84,50 @@ def test_barrier_opens_although_event_was_compacted(deployment: Deployment, inte
     deployment.run_plain_etcdctl(f"compaction {max(client.put_key('other', '') for _ in range(2))}")
     is_compacted = True
     assert waiter.result() is None
+
+
+def start_wait(client: quorate.Client, participant: str, generation: int = 0) -> futures.Future[None]:
+    return futures.ThreadPoolExecutor(1).submit(
+        client.wait_at_barrier, "jobs/step", participant, 2, generation, TIMEOUT
+    )
+
+
+def reset_barrier(client: quorate.Client) -> None:
+    client.run_transaction(quorate.Delete("jobs/step/", is_prefix=True))
+
+
+def test_reset_wakes_waiters(client: quorate.Client) -> None:
+    waiter = start_wait(client, "a")
+    wait_until(lambda: client.get_key("jobs/step/arrived/0/a"))
+    reset_barrier(client)
+    assert [start_wait(client, "b").result(), waiter.result()] == [None, None]
+    waiter = start_wait(client, "a", generation=1)
+    wait_until(lambda: client.get_key("jobs/step/arrived/1/a"))
+    reset_barrier(client)
+    with pytest.raises(quorate.RequestError, match="not open yet"):
+        waiter.result()
+
+
+def test_copy_of_arrival_does_not_count_after_reset(client: quorate.Client, interceptors: Interceptors) -> None:
+    requests: list[Message] = []
+    is_reset = False
+
+    async def lose_response(context: Context, request: Message, send: Send) -> object:
+        del interceptors["Arrive"]
+        await send()
+        requests.append(copy.deepcopy(request))
+        while not is_reset:
+            await context.sleep_unless_ended(0.01)
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    interceptors["Arrive"] = lose_response
+    waiter = start_wait(client, "a")
+    wait_until(lambda: requests)
+    start_wait(client, "b").result()
+    reset_barrier(client)
+    is_reset = True
+    waiter.result()
+    with pytest.raises(quorate.RequestError) as refusal:
+        send_request(client, COORDINATION_SERVICE + "Arrive", requests[0], coordination.ArriveResponse)
+    assert refusal.value.reason == "REASON_BARRIER_CHANGED"
+    assert not client.list_keys("jobs/")

@@ -26,6 +26,7 @@ import quorate
 from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
 from quorate._link import COORDINATION_SERVICE
+from quorate.transactions import encode_operation
 
 
 @pytest.fixture
@@ -137,8 +138,22 @@ def test_lost_release_beside_lost_lock_does_not_hide_own_loss(
     break_lock(client, lock, immediately=not is_marked)
     client.delete_key(other.key)
     lose_next_call(interceptors, "Release", is_executed=True)
-    with pytest.raises(quorate.LeaseUnconfirmedError), lock:
+    with pytest.raises(quorate.LockLostError), lock:
         pass
+
+
+def test_lock_that_is_lost_after_lost_release_is_not_reported(
+    client: quorate.Client, interceptors: Interceptors
+) -> None:
+    async def lose_response(context: Context, _: Message, send: Send) -> object:
+        del interceptors["Release"]
+        await send()
+        await client._connection.send_transaction(context, [], [encode_operation(quorate.Delete(other.key))])
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    other = client.acquire_lock("other")
+    with client.acquire_lock("job"):
+        interceptors["Release"] = lose_response
 
 
 @pytest.mark.parametrize("method", ["LeaseGrant", "Acquire", "Release"])

@@ -175,3 +175,9 @@ async def test_waiters_outlast_restart_and_cancellation(deployment: Deployment) 
         await asyncio.wait(waiters)
         observer = deployment.open_client()
         wait_until(lambda: not observer.list_keys(""))
+
+
+def test_share_and_worker_are_no_leaders(client: quorate.Client) -> None:
+    client.get_queue("jobs/q").submit_items("scene")
+    with client.acquire_lock("jobs/a", shared=True), client.get_queue("jobs/q").claim_job():
+        assert [client.get_leader("jobs/a"), client.get_leader("jobs/q")] == [None, None]

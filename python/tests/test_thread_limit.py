@@ -93,8 +93,7 @@ for _ in range(2):
         print("failed")
 """
     output = subprocess.check_output([sys.executable, "-c", program], text=True, timeout=2 * TIMEOUT)
-    # The fourth thread is grpcio's, which cannot be started again.
-    assert output.split() == ["failed", "failed" if thread_number == 4 else "connected"]
+    assert output.split() == ["failed", "connected"]
 
 
 def test_failing_or_blocked_callback_delays_no_other(deployment: Deployment, caplog: pytest.LogCaptureFixture) -> None:

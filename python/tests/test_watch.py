@@ -4,10 +4,11 @@ import itertools
 import threading
 
 import pytest
-from conftest import TIMEOUT, Deployment, wait_until
+from conftest import TIMEOUT, Deployment, run_in_loop, wait_until
 
 import quorate
 from quorate import Delete, Put
+from quorate.transactions import encode_operation
 
 
 def test_watch_delivers_whole_revisions(client: quorate.Client) -> None:
@@ -73,3 +74,18 @@ def test_slow_reader_has_bounded_buffer_and_no_gap(
 def test_unreferenced_watch_is_closed(client: quorate.Client) -> None:
     context = client.open_watch("jobs/a")._buffer.context
     wait_until(context.has_ended)
+
+
+@pytest.mark.parametrize("is_put_last", [True, False])
+def test_change_has_last_event_of_key(deployment: Deployment, is_put_last: bool) -> None:
+    deployment.start_replica()
+    client = deployment.open_client()
+    client.put_key("z1", "old")
+    put = encode_operation(quorate.Put("z1", "new"))
+    deletion = encode_operation(quorate.Delete("z", is_prefix=True))
+    deletion.delete.range_end = b"\0"
+    operations = [deletion, put] if is_put_last else [put, deletion]
+    with client.open_watch("z1") as watch:
+        run_in_loop(client, lambda context: client._connection.send_transaction(context, [], operations))
+        change = next(watch)
+    assert (len(change.written_keys), change.deleted_keys) == ((1, []) if is_put_last else (0, ["z1"]))

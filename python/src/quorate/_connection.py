@@ -43,6 +43,17 @@ def describe_timeout(cause: QuorateError, last_failure: str) -> QuorateError:
     return cause
 
 
+async def repeat_idempotent_write(send_write: Callable[[bool], Awaitable[_Result]]) -> _Result:
+    """send_write takes is_repeatable. A failure after an unanswered attempt is an OutcomeUnknownError."""
+    try:
+        return await send_write(False)
+    except OutcomeUnknownError:
+        try:
+            return await send_write(True)
+        except QuorateError as error:
+            raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
+
+
 class Connection:
     """Sends each request on the selector's current link."""
 
@@ -100,11 +111,15 @@ class Connection:
             request.page_token = page.next_page_token
 
     async def send_transaction(
-        self, context: Context, conditions: Sequence[pb.Compare], operations: Sequence[pb.Operation]
+        self,
+        context: Context,
+        conditions: Sequence[pb.Compare],
+        operations: Sequence[pb.Operation],
+        failure_reads: Sequence[pb.Operation] = (),
     ) -> pb.TxnResponse:
         is_read = all(operation.HasField("range") for operation in operations)
         send = self.send_request if is_read else self.send_numbered_write
-        request = pb.TxnRequest(conditions=conditions, operations=operations)
+        request = pb.TxnRequest(conditions=conditions, operations=operations, failure_operations=failure_reads)
         return await send(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse)
 
     async def send_request(
@@ -128,18 +143,6 @@ class Connection:
             raise
         finally:
             write.return_session()
-
-    async def send_idempotent_write(
-        self, context: Context, method: str, request: Message, response_type: type[Response]
-    ) -> Response:
-        """Repeat request until it succeeds. A failure after an unanswered attempt is an OutcomeUnknownError."""
-        try:
-            return await self.send_request(context, method, request, response_type, is_repeatable=False)
-        except OutcomeUnknownError:
-            try:
-                return await self.send_request(context, method, request, response_type)
-            except QuorateError as error:
-                raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
 
     async def send_small_request(
         self, context: Context, method: str, request: Message, response_type: type[Response]

@@ -66,6 +66,8 @@ class Contender(Ownership):
 
     #: Whether a caller that has not got the grant yet needs no error if the key is deleted.
     queues_again_after_loss = False
+    #: Whether the grant creates another key, which is the one that holds the lock.
+    has_separate_holder = False
 
     def __init__(self, lease: LockLease, services: ContenderServices, name: bytes, reserved_names: list[bytes]) -> None:
         super().__init__(lease.connection, lease.cluster_context, lease.ttl, lease.send_time)
@@ -75,9 +77,14 @@ class Contender(Ownership):
         self.token = 0
         #: The keys of the held names, with their tokens. It is complete when wait_for_grant returns.
         self.fences: list[coordination.Fence] = []
+        #: The revision at which this holder got the lock, and the last known mod revision of the first fence's key.
+        self.tenure = 0
+        self.fence_revision = 0
         self.state: int = ABSENT
         #: A revision at which the contender was on its lease and not broken.
         self.verified_revision = 0
+        # A revision at which all keys of fences were on the lease. Events show only one key.
+        self._group_revision = 0
         self._lease = lease
         self._services = services
         self._key_watcher = services.key_watcher
@@ -120,6 +127,29 @@ class Contender(Ownership):
             return ClosedError("completed or transferred by its owner")
         return super().get_stop_cause()
 
+    def get_exclusive_time(self) -> float:
+        return self.get_time_until(1) if self.state == _BROKEN else super().get_exclusive_time()
+
+    def ends_with(self, other: Ownership) -> bool:
+        return other in (self, self._lease)
+
+    def get_intact_revision(self) -> int:
+        """Return a revision at which all keys were on the lease and not broken."""
+        has_one_key = len(self.fences) <= 1 and not self.has_separate_holder
+        return self.verified_revision if has_one_key else min(self.verified_revision, self._group_revision)
+
+    def record_listing(
+        self, listed: dict[tuple[bytes, int], coordination.Contender], revision: int, send_time: float
+    ) -> None:
+        """Record a listing of the lease, by key and token, that started after the renewal of send_time."""
+        stored = listed.get((self.key, self.token), coordination.Contender())
+        # The listing can precede the grant that has created a key.
+        is_whole = all((fence.key, fence.token) in listed or fence.token > revision for fence in self.fences)
+        self.record_state(stored.state if is_whole else ABSENT, revision, stored.mod_revision)
+        if self.fences or self.is_waiting() or not self.has_separate_holder:
+            self._group_revision = max(self._group_revision, revision)
+            self.extend_deadline(send_time)
+
     def is_waiting(self) -> bool:
         return self.state == _WAITING
 
@@ -155,8 +185,11 @@ class Contender(Ownership):
             self.record_state(_BROKEN, 0)
             raise self._build_loss_error(_BROKEN) from None
 
-    def record_state(self, state: int, revision: int) -> None:
-        """Record what a response, an event or a listing has shown at revision. They arrive in any order."""
+    def record_state(self, state: int, revision: int, mod_revision: int = 0) -> None:
+        """Record what a response, an event or a listing has shown at revision. They arrive in any order.
+
+        mod_revision is that of the key, if it differs from revision.
+        """
         if state not in (_WAITING, GRANTED):
             self.state = state
             self.report_loss(self._build_loss_error(state))
@@ -166,6 +199,8 @@ class Contender(Ownership):
             if state == _WAITING:
                 # A waiter does no work, so it keeps its position through any outage.
                 self.max_suspension = math.inf
+            else:
+                self.tenure = self.fence_revision = mod_revision or revision
         self.verified_revision = max(self.verified_revision, revision)
 
     def _build_loss_error(self, state: int) -> LockLostError:
@@ -188,6 +223,10 @@ class Contender(Ownership):
             self._lease.context.cancel(self.context.get_cause() or ClosedError())
         await self.wait_until_work_stops()
         await self._wait_for_command(self.cluster_context)
+        if self._has_own_lease and self.needs_explicit_release() and self._departure is not Departure.APPLIED:
+            # The revocation follows in any case, so an error costs only an attempt.
+            with contextlib.suppress(QuorateError):
+                await self._send_release()
         if self._has_own_lease:
             # One commit deletes the key and all others of the lease, so the next holder sees none of them.
             self._lease.request_release(ClosedError("the lock was released"))
@@ -221,6 +260,7 @@ class Contender(Ownership):
     def _record_contender(self, stored: coordination.Contender) -> None:
         self.key = stored.key
         self.token = stored.token
+        self._group_revision = stored.mod_revision
         self.record_state(stored.state, stored.mod_revision)
         self._watch_key(_HOLDER_WATCH_DELAY if self.state == GRANTED else 0)
         self._request_missed_renewal()
@@ -305,10 +345,14 @@ class Contender(Ownership):
             self._answer_release(None if state == GRANTED else self._build_loss_error(state))
 
     async def _find_contender(self, context: Context) -> tuple[coordination.Contender, int]:
-        """Fence the unanswered commands. Return the lease's contender for name, or an empty one, and the revision."""
+        """Fence the unanswered commands. Return the lease's contender with the key, or an empty one, and the revision.
+
+        After transfers, a lease can have several contenders of one name.
+        """
         await self._lease.send_command(context, coordination.RaiseEpochRequest(), coordination.RaiseEpochResponse)
         listed, revision = await self.connection.list_contenders(context, self.name, self._lease.id)
-        return next(iter(listed), coordination.Contender()), revision
+        key = self.key or b"%s/%x" % (self.name, self._lease.id)
+        return next((stored for stored in listed if stored.key == key), coordination.Contender()), revision
 
     async def _is_own_removal(self, context: Context) -> bool:
         """Return whether only an unanswered command of this contender can have removed it from its lease."""

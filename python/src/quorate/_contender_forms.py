@@ -58,6 +58,8 @@ class NameSet:
 class AnyContender(Holder):
     """The waiter for any name of a set. Its grant creates a key for one name, so it shares its lease with no other."""
 
+    has_separate_holder = True
+
     def __init__(self, name_set: NameSet, value: bytes, lease: LockLease, services: ContenderServices) -> None:
         super().__init__(lease, services, name_set.waiter_name, [ALL_NAMES])
         self._name_set = name_set

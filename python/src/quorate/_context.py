@@ -69,8 +69,8 @@ class Context:
         #: The message of the last transient error of a request in this context.
         self.last_failure = ""
         self._parents: list[Context] = []
-        # The context of the Client, which fail_root ends.
-        self._root: Context = parents[0]._root if parents else self
+        #: The context of the Client, which fail_root ends.
+        self.root: Context = parents[0].root if parents else self
         # The first element counts. An append is atomic, so other threads need no mutex.
         self._causes: list[QuorateError] = []
         self._callbacks: dict[Callable[[QuorateError], object], None] = {}
@@ -115,7 +115,7 @@ class Context:
     def fail_root(self, error: BaseException) -> None:
         """End every session and lock of the Client, because work on which they depend has stopped with error."""
         logger.error("a background task of the client has failed", exc_info=error)
-        self._root.cancel(LeaseUnconfirmedError(f"a background task of the client has failed: {error!r}"))
+        self.root.cancel(LeaseUnconfirmedError(f"a background task of the client has failed: {error!r}"))
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run coroutine in the background. It must handle every expected error, and return by itself."""

@@ -180,18 +180,20 @@ class PutRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ...) -> None: ...
 
 class RangeRequest(_message.Message):
-    __slots__ = ["count_only", "key", "limit", "range_end", "revision"]
+    __slots__ = ["count_only", "key", "keys_only", "limit", "range_end", "revision"]
     COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
+    KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     count_only: bool
     key: bytes
+    keys_only: bool
     limit: int
     range_end: bytes
     revision: int
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., count_only: bool = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ...) -> None: ...
 
 class RangeResponse(_message.Message):
     __slots__ = ["has_more", "header", "key_values"]
@@ -217,12 +219,14 @@ class Status(_message.Message):
     def __init__(self, details: _Optional[_Iterable[_Union[Status.Detail, _Mapping]]] = ...) -> None: ...
 
 class TxnRequest(_message.Message):
-    __slots__ = ["conditions", "operations"]
+    __slots__ = ["conditions", "failure_operations", "operations"]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[Compare]
+    failure_operations: _containers.RepeatedCompositeFieldContainer[Operation]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
-    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
+    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., failure_operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
 
 class TxnResponse(_message.Message):
     __slots__ = ["header", "results", "succeeded"]
@@ -241,16 +245,22 @@ class WatchCancellation(_message.Message):
     def __init__(self, watch_id: _Optional[int] = ...) -> None: ...
 
 class WatchCreation(_message.Message):
-    __slots__ = ["key", "progress_notify", "range_end", "start_revision"]
+    __slots__ = ["filters", "key", "progress_notify", "range_end", "start_revision"]
+    class Filter(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    FILTERS_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    NO_DELETE: WatchCreation.Filter
+    NO_PUT: WatchCreation.Filter
     PROGRESS_NOTIFY_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
     START_REVISION_FIELD_NUMBER: _ClassVar[int]
+    filters: _containers.RepeatedScalarFieldContainer[WatchCreation.Filter]
     key: bytes
     progress_notify: bool
     range_end: bytes
     start_revision: int
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., progress_notify: bool = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., progress_notify: bool = ..., filters: _Optional[_Iterable[_Union[WatchCreation.Filter, str]]] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
     __slots__ = ["cancellation", "creation", "progress"]

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from typing import TypeVar
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
-from ._contender import ABSENT, GRANTED, Contender, Departure
+from ._contender import ABSENT, GRANTED, Contender, ContenderServices, Departure
 from ._context import Context, Flag
 from ._link import Response
 from ._lock_lease import LockLease
@@ -23,9 +24,22 @@ from .errors import (
 )
 from .transactions import decode_key
 
+_Result = TypeVar("_Result")
+
 
 class Holder(Contender):
-    """Adds fenced writes, the move to a lease of its own, and the final commands that replace the Release."""
+    """Adds fenced writes, the move to a lease of its own, and the final commands that replace the Release.
+
+    A transfer keeps the create revision of the keys, but raises their mod revision, so a fence compares that for the
+    first key. A proclamation, a break and the move to another lease raise it too. The fence is then stale: nothing was
+    written, and the call is repeated with the new revision.
+    """
+
+    def __init__(self, lease: LockLease, services: ContenderServices, name: bytes, reserved_names: list[bytes]) -> None:
+        super().__init__(lease, services, name, reserved_names)
+        self._own_lease_ids = {lease.id}
+        # Each is set at the end of a call with a stale fence. Proclamations wait, or they could keep it stale.
+        self._fence_retries: list[Flag] = []
 
     async def confirm_ownership(self, context: Context) -> None:
         if self._command_ended:
@@ -33,7 +47,8 @@ class Holder(Contender):
             await self._wait_for_command(context)
             context.raise_if_ended()
             self.context.raise_if_ended()
-        if self._has_own_lease:
+        # If the response to a Release is lost, the loss of another lock of the lease would look like that of this one.
+        if self._has_own_lease or len(self._lease.contenders) > 1:
             with Context(context, self.context) as read_context:
                 listed, revision = await self.connection.list_contenders(read_context, self.name, self._lease.id)
             self.record_state(next((stored.state for stored in listed if stored.token == self.token), ABSENT), revision)
@@ -49,18 +64,62 @@ class Holder(Contender):
             raise self._release_error
 
     async def commit_operations(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
-        conditions = [
-            pb.Compare(target=pb.Compare.CREATE_REVISION, key=fence.key, create_revision=fence.token)
-            for fence in self.fences
-        ]
-        response = await self.connection.send_transaction(context, conditions, operations)
-        if not response.succeeded:
-            self.record_state(ABSENT, 0)
-            raise self._build_loss_error(ABSENT)
-        return response
+        with contextlib.ExitStack() as retry:
+            while True:
+                first, *others = await self.build_fences(context)
+                revision = first.max_mod_revision
+                conditions = [pb.Compare(target=pb.Compare.MOD_REVISION, key=first.key, mod_revision=revision)]
+                conditions += [
+                    pb.Compare(target=pb.Compare.CREATE_REVISION, key=fence.key, create_revision=fence.token)
+                    for fence in others
+                ]
+                read = pb.Operation(range=pb.RangeRequest(key=first.key, keys_only=True))
+                response = await self.connection.send_transaction(context, conditions, operations, [read])
+                if response.succeeded:
+                    return response
+                retry.enter_context(self.pause_proclamations())
+                if not await self.refresh_fence(context, revision, response.results[0].range):
+                    self.record_state(ABSENT, 0)
+                    raise self._build_loss_error(ABSENT)
+
+    async def build_fences(self, context: Context) -> list[coordination.Fence]:
+        await self._raise_after_departure(context)
+        first, *others = self.fences
+        return [coordination.Fence(key=first.key, token=first.token, max_mod_revision=self.fence_revision), *others]
+
+    async def refresh_fence(self, context: Context, revision: int, read: pb.RangeResponse) -> bool:
+        """Take a read of the first key after a fence with revision has failed. Return whether that was only stale."""
+        # If no transfer has been applied by now, then the read precedes it.
+        await self._raise_after_departure(context)
+        stored = next(iter(read.key_values), pb.KeyValue())
+        if stored.create_revision != self.fences[0].token or stored.lease_id not in self._own_lease_ids:
+            return False
+        if self.fence_revision == revision:
+            self.fence_revision = stored.mod_revision
+        return stored.mod_revision != revision
+
+    async def _raise_after_departure(self, context: Context) -> None:
+        while self._departure is Departure.PENDING:
+            await self._wait_for_command(context)
+            context.raise_if_ended()
+        if self._departure is not Departure.NONE:
+            raise LockLostError(f"the lock {decode_key(self.name)!r} was completed or transferred by its owner")
+
+    @contextlib.contextmanager
+    def pause_proclamations(self) -> Iterator[None]:
+        ended = Flag()
+        self._fence_retries.append(ended)
+        try:
+            yield
+        finally:
+            self._fence_retries.remove(ended)
+            ended.set()
 
     async def proclaim_value(self, context: Context, value: bytes) -> None:
+        while self._fence_retries and not context.has_ended():
+            await context.wait_for_flag(self._fence_retries[0])
         await self._wait_for_command(context)
+        await self._raise_after_departure(context)
         request = coordination.ProclaimRequest(key=self.fences[0].key, token=self.fences[0].token, value=value)
         lease = self._lease
         try:
@@ -77,6 +136,7 @@ class Holder(Contender):
             self.record_state(ABSENT, 0)
             raise self._build_loss_error(ABSENT) from None
         self.record_state(GRANTED, response.header.revision)
+        self.fence_revision = response.header.revision
         return None
 
     async def get_own_lease_id(self, context: Context) -> int:
@@ -106,6 +166,7 @@ class Holder(Contender):
         target.is_shared = False
         target.add_contender(self)
         self._transfer_target = target
+        self._own_lease_ids.add(target.id)
         self._command_ended = Flag()
         self.context.start_task(self._transfer_key(target))
 
@@ -119,6 +180,7 @@ class Holder(Contender):
                 await source.send_command(self.context, request, coordination.TransferResponse)
             send_time = target.send_time
             listed, revision = await self.connection.list_contenders(self.context, self.name, target.id)
+            listed = [stored for stored in listed if stored.key == self.key]
             if not listed:
                 raise LockLostError(f"the lock key {decode_key(self.key)!r} could not be moved to a lease of its own")
         except QuorateError as error:
@@ -169,6 +231,7 @@ class Holder(Contender):
     def _cancel_departure(self) -> None:
         """Catch up with what has happened during the failed command."""
         self._departure = Departure.NONE
+        self.is_finished = False
         if cause := self.get_stop_cause():
             self._run_stop_callbacks(cause)
         while self._deferred_events:
@@ -190,7 +253,7 @@ class Holder(Contender):
                     context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
                 )
             except OutcomeUnknownError as error:
-                if (stored := await self._resolve_final_command(context, error)) is not None:
+                if (stored := await self._resolve_final_command(context, request, error)) is not None:
                     return stored
                 ends_at_failover = False
             except RequestError as error:
@@ -200,17 +263,47 @@ class Holder(Contender):
                 raise self._lease.context.get_cause() or error from None
 
     async def _resolve_final_command(
-        self, context: Context, unknown_outcome: OutcomeUnknownError
+        self,
+        context: Context,
+        request: coordination.CompleteRequest | coordination.TransferRequest,
+        unknown_outcome: OutcomeUnknownError,
     ) -> coordination.Contender | None:
         """Return None if the command was not applied, and can no longer be. Raise if the cluster cannot tell."""
-        try:
+        with contextlib.suppress(QuorateError):
             stored, revision = await self._find_contender(context)
-        except QuorateError:
-            raise unknown_outcome from None
-        if stored.token == self.token:
-            self.record_state(stored.state, revision)
-            return None
-        # Only claim_next can have created the key again.
-        if stored.token or await self._is_own_removal(context):
-            return stored
+            if stored.token == self.token:
+                self.record_state(stored.state, revision)
+                return None
+            if stored.token and isinstance(request, coordination.CompleteRequest) and request.claim_next:
+                # Only the completion can have created the key again.
+                return stored
+            if await self._is_own_removal(context):
+                return coordination.Contender() if await self._shows_effect(context, request) else None
         raise unknown_outcome from None
+
+    async def _shows_effect(
+        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest
+    ) -> bool:
+        """Follow the removal of the key by its own lease, in whose name another process can send commands too."""
+        return True
+
+
+async def send_fenced_call(
+    context: Context, holders: Sequence[Holder], send_call: Callable[[list[coordination.Fence]], Awaitable[_Result]]
+) -> _Result:
+    """Pass the fences of holders to send_call, and repeat it while one of them is stale."""
+    with contextlib.ExitStack() as retry:
+        while True:
+            fences = [await holder.build_fences(context) for holder in holders]
+            try:
+                return await send_call([fence for group in fences for fence in group])
+            except RequestError as error:
+                if get_failure(error).reason != coordination.Failure.REASON_FENCE_FAILED:
+                    raise
+                is_stale = False
+                for holder, (first, *_) in zip(holders, fences, strict=True):
+                    retry.enter_context(holder.pause_proclamations())
+                    read = await holder.connection.read_range(context, pb.RangeRequest(key=first.key, keys_only=True))
+                    is_stale |= await holder.refresh_fence(context, first.max_mod_revision, read)
+                if not is_stale:
+                    raise LockLostError(f"a lock in fences was lost: {error}") from None

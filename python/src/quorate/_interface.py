@@ -7,6 +7,8 @@ which blocks in a subclass of BlockingInterface and is a coroutine in a subclass
 from __future__ import annotations
 
 import abc
+import asyncio
+import contextlib
 import dataclasses
 import functools
 from collections.abc import Awaitable, Callable, Coroutine
@@ -14,8 +16,9 @@ from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast
 
 from ._arguments import convert_timeout
 from ._context import Context
-from ._runtime import Runtime
-from .errors import DeadlineExceededError
+from ._ownership import RELEASE_TIMEOUT
+from ._runtime import STALL_TIMEOUT, Runtime
+from .errors import DeadlineExceededError, OutcomeUnknownError
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -94,27 +97,40 @@ class BlockingInterface(Interface):
         return self._runtime.run_call(call.parent, call.operation, call.undo, call.timeout)
 
 
+def get_task_id() -> int:
+    """Identify the task that calls a method. asyncio.wait_for and others run the method's coroutine in another one."""
+    with contextlib.suppress(RuntimeError):
+        return id(asyncio.current_task())
+    return 0
+
+
 class AsyncInterface(Interface):
     def _run_call(self, call: Call[_Result]) -> Coroutine[Any, Any, _Result]:
-        return self._runtime.await_call(call.parent, call.operation, call.undo, call.timeout)
+        return self._runtime.await_call(call.parent, call.operation, call.undo, call.timeout, get_task_id())
 
 
 class BlockingResource(BlockingInterface, Resource):
     def __enter__(self: _Blocking) -> _Blocking:
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         self.close()
 
     def close(self) -> None:
         """End the object and release what it holds, so call it only when the work has stopped.
 
         If the cluster is unreachable, return within 5 s: leases then expire by themselves.
-        In a forked child, do nothing.
+        In a forked child and during the interpreter's shutdown, do nothing. Finalizers and signal handlers may call it.
         """
         try:
-            if self._needs_close():
-                self._run_call(Call(Context(), lambda _: self._close_resource()))
+            if self._runtime.is_loop_thread():
+                self._start_close()
+            elif self._needs_close():
+                timeout = RELEASE_TIMEOUT + 1 - STALL_TIMEOUT
+                self._run_call(Call(Context(), lambda _: self._close_resource(), timeout=timeout))
+        except OutcomeUnknownError:
+            # The caller may be what blocks the event loop, which has the call and runs it afterwards.
+            pass
         except BaseException:
             # The call may have been interrupted before its start.
             self._start_close()
@@ -125,13 +141,29 @@ class AsyncResource(AsyncInterface, Resource):
     async def __aenter__(self: _Async) -> _Async:
         return self
 
-    async def __aexit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    async def __aexit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object
+    ) -> None:
         await self.close()
 
-    async def close(self) -> None:
-        """As the blocking close. If the task is canceled meanwhile, the release continues."""
-        if self._needs_close():
-            await self._run_call(Call(Context(), lambda _: self._close_resource()))
+    def close(self) -> Coroutine[Any, Any, None]:
+        """As the blocking close. If the task is canceled meanwhile, the release continues.
+
+        It first cancels the blocks of other tasks that depend on the object, and waits up to 3 s for their end.
+        """
+        return self._stop_blocks_and_close(get_task_id())
+
+    async def _stop_blocks_and_close(self, caller_id: int) -> None:
+        try:
+            if self._needs_close():
+                await self._stop_other_blocks(caller_id)
+                await self._runtime.await_call(Context(), lambda _: self._close_resource(), None, None, caller_id)
+        except BaseException:
+            self._start_close()
+            raise
+
+    async def _stop_other_blocks(self, caller_id: int) -> None:
+        """End the blocks that depend on the object, except those of the task with caller_id."""
 
 
 class _CallMethod(Protocol[_Parameters, _Output]):

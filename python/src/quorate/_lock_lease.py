@@ -96,7 +96,7 @@ class LockLease(Lease):
         """Extend each contender that is known to be intact at loss_revision. A listing decides for the others."""
         super().record_renewal(response, send_time)
         for contender in self._list_settled_contenders():
-            if 0 < response.loss_revision <= contender.verified_revision:
+            if 0 < response.loss_revision <= contender.get_intact_revision():
                 contender.extend_deadline(send_time)
             else:
                 self.request_listing()
@@ -127,12 +127,10 @@ class LockLease(Lease):
         send_time = self.send_time
         contenders = self._list_settled_contenders()
         listed, revision = await self.connection.list_contenders(self.context, lease_id=self.id)
-        states = {(stored.key, stored.token): stored.state for stored in listed}
+        listed_by_id = {(stored.key, stored.token): stored for stored in listed}
         for contender in contenders:
             if contender.is_settled_on(self):
-                state = states.get((contender.key, contender.token), coordination.CONTENDER_STATE_UNSPECIFIED)
-                contender.record_state(state, revision)
-                contender.extend_deadline(send_time)
+                contender.record_listing(listed_by_id, revision, send_time)
 
     async def send_command(
         self,

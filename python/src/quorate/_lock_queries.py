@@ -35,13 +35,14 @@ async def list_free_locks(connection: Connection, context: Context, names: Seque
 
 
 async def find_leader(connection: Connection, context: Context, name: bytes) -> pb.KeyValue | None:
-    """Return the key of the lock's holder, unless that is a try-lock."""
+    """Return the key of the lock's holder, unless that is a try-lock, a worker or a share."""
     while True:
         first = next(iter((await connection.list_contenders(context, name, limit=1))[0]), None)
         if (
             not first
             or first.state == coordination.CONTENDER_STATE_WAITING
-            or first.form == coordination.CONTENDER_FORM_TRY_LOCK
+            or first.form in (coordination.CONTENDER_FORM_TRY_LOCK, coordination.CONTENDER_FORM_WORKER)
+            or first.HasField("share")
         ):
             return None
         # A holder whose key still exists is still the holder.

@@ -17,6 +17,13 @@ _UNKNOWN_PREFIXES = (
 _SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
 
 PERMISSION_DENIED_MESSAGE = "etcdserver: permission denied"
+_WORKER_REJECTION_PREFIXES = (
+    PERMISSION_DENIED_MESSAGE,
+    "etcdserver: authentication failed",
+    "etcdserver: user name is empty",
+    "etcdserver: mvcc: database space exceeded",
+    "quorate: the quota of the prefix",
+)
 #: The messages of refusals that a new token may cure.
 TOKEN_MESSAGES = {
     "etcdserver: invalid auth token",
@@ -101,3 +108,8 @@ def is_definite(error: RequestError) -> bool:
 
 def is_compaction(error: RequestError) -> bool:
     return error.code == "OUT_OF_RANGE" and error.message.endswith("required revision has been compacted")
+
+
+def is_worker_rejection(error: RequestError) -> bool:
+    """Return whether a worker would get error for further jobs too, until an operator acts."""
+    return error.message.startswith(_WORKER_REJECTION_PREFIXES)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import abc
 import copy
+import dataclasses
 from collections.abc import Callable
 
 from ._connection import MAX_RETRY_DELAY, Connection
@@ -18,6 +19,16 @@ START_FRACTION = 0.4
 RELEASE_TIMEOUT = 5.0
 
 _UNCONFIRMED_MESSAGE = "no lease renewal was confirmed in time"
+
+
+@dataclasses.dataclass(eq=False)
+class Block:
+    """A `with` block that works under an Ownership."""
+
+    #: It identifies the thread or the task, as current_caller_id does.
+    owner_id: int
+    #: It is set if another thread or task has closed the ownership during the block.
+    closure: QuorateError | None = None
 
 
 class Ownership(abc.ABC):
@@ -42,10 +53,28 @@ class Ownership(abc.ABC):
         self.release_context = Context(cluster_context)
         #: Set when the client has stopped trying to release it, normally after a success.
         self.released = Flag()
+        #: The blocks that are in progress. Their own threads add and remove them.
+        self.blocks: list[Block] = []
+        #: Whether a completion is in progress or may have been applied, so that no work is left to stop.
+        self.is_finished = False
+        #: Whether the work is interrupted because its program stops. Any thread may set it.
+        self.is_shut_down = False
         self.context.add_callback(self._run_stop_callbacks)
 
     def get_time_until(self, ttl_fraction: float) -> float:
         return self.send_time + ttl_fraction * self.ttl - read_clock()
+
+    def get_exclusive_time(self) -> float:
+        """Return the seconds for which no other process can own it, once the work has been told to stop."""
+        is_kept = isinstance(self.get_stop_cause(), LeaseUnconfirmedError | SuspendedError)
+        return self.get_time_until(1) if is_kept else 0
+
+    def ends_with(self, other: Ownership) -> bool:
+        return other is self
+
+    def needs_explicit_release(self) -> bool:
+        """Return whether the revocation of its lease would count an attempt that no work has used."""
+        return False
 
     def get_max_suspension(self) -> float:
         return self.max_suspension
@@ -84,16 +113,16 @@ class Ownership(abc.ABC):
             self.is_suspended = False
             self.changed.set()
 
-    async def wait_for_validity(self, context: Context, is_valid: bool, timeout: float) -> bool:
-        """Return True once it is valid or else suspended, or False after timeout. context must end with its own."""
+    async def wait_for_validity(self, context: Context, timeout: float) -> bool:
+        """Return True once it is not suspended, or False after timeout. context must end with its own."""
         end_time = read_clock() + timeout
-        while self.check_deadline() and self.is_suspended == is_valid:
+        while self.check_deadline() and self.is_suspended:
             self.changed.clear()
             await context.wait_for_flag(self.changed, timeout=end_time - read_clock())
             if context.has_ended() or read_clock() >= end_time:
                 break
         context.raise_if_ended()
-        return self.is_suspended != is_valid
+        return not self.is_suspended
 
     def report_loss(self, cause: QuorateError) -> None:
         # A process that was paused may learn of the loss before it has noticed why.

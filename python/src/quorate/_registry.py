@@ -17,7 +17,7 @@ from ._key_watcher import KeyWatcher
 from ._link import LEASE_SERVICE, Link, Metadata
 from ._lock_lease import LockLease
 from ._outcome import get_failure
-from ._ownership import Ownership
+from ._ownership import RELEASE_TIMEOUT, Ownership
 from ._renewer import Renewer
 from ._watch import wait_for_event
 from .errors import (
@@ -206,6 +206,17 @@ class Registry:
         """Release all locks and leases, and refuse further ones."""
         start_time = read_clock()
         self._open_context.cancel(cause)
+        for ownership in list(self._ownerships):
+            ownership.is_shut_down |= bool(ownership.blocks) and not ownership.context.has_ended()
+        for ownership in list(self._ownerships):
+            ownership.context.cancel(cause)
+        # A revocation counts as an attempt, and would pass the item from one closing worker to the next.
+        is_in_time = True
+        while is_in_time and (workers := [other for other in self._ownerships if other.needs_explicit_release()]):
+            for worker in workers:
+                worker.request_release(cause)
+            for worker in workers:
+                is_in_time &= await worker.wait_for_release(start_time, RELEASE_TIMEOUT / 2)
         ownerships = list(self._ownerships)
         for ownership in ownerships:
             ownership.request_release(cause)

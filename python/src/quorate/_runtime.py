@@ -9,20 +9,30 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import os
 import queue
+import sys
 import threading
+import types
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 import grpc.aio
 
-from ._context import Context, logger
-from .errors import ClosedError, LeaseUnconfirmedError, QuorateError
+from ._context import Context, limit_timeout, logger
+from .errors import ClosedError, LeaseUnconfirmedError, OutcomeUnknownError, QuorateError
 
 # How long KeyboardInterrupt waits for the cleanup of its call, which continues afterwards.
 _MAX_INTERRUPTION_WAIT = 1.0
+#: How long a blocking call waits for the event loop after its timeout.
+STALL_TIMEOUT = 5.0
+# How often another thread checks that the event loop runs.
+_STALL_CHECK_INTERVAL = 0.1
+
+#: On the event loop, it identifies the thread or the task whose call is running. It is 0 outside a call.
+current_caller_id = contextvars.ContextVar("current_caller_id", default=0)
 
 _Result = TypeVar("_Result")
 
@@ -43,8 +53,9 @@ def _run_and_log(function: Callable[[], object]) -> None:
 class _Worker:
     """A thread that runs blocking functions in order. It outlives their exceptions."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, run_while_idle: Callable[[], object] | None = None) -> None:
         self._functions: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._run_while_idle = run_while_idle
         start_thread(self._run_functions, name)
 
     def submit_function(self, function: Callable[[], object]) -> None:
@@ -54,8 +65,14 @@ class _Worker:
         self._functions.put(None)
 
     def _run_functions(self) -> None:
-        for function in iter(self._functions.get, None):
+        for function in iter(self._take_function, None):
             _run_and_log(function)
+
+    def _take_function(self) -> Callable[[], object] | None:
+        try:
+            return self._functions.get(timeout=_STALL_CHECK_INTERVAL if self._run_while_idle else None)
+        except queue.Empty:
+            return self._run_while_idle
 
 
 class _PendingCall(Generic[_Result]):
@@ -66,7 +83,9 @@ class _PendingCall(Generic[_Result]):
         operation: Callable[[Context], Awaitable[_Result]],
         undo: Callable[[_Result], Awaitable[object]] | None,
         report_outcome: Callable[[None], object],
+        caller_id: int,
     ) -> None:
+        self._caller_id = caller_id
         self._operation = operation
         self._undo = undo
         self._report_outcome = report_outcome
@@ -79,6 +98,7 @@ class _PendingCall(Generic[_Result]):
         self._task = asyncio.create_task(self._run_operation(self._context))
 
     async def _run_operation(self, context: Context) -> None:
+        current_caller_id.set(self._caller_id)
         with context:
             try:
                 self.record_outcome(await self._operation(context))
@@ -109,7 +129,7 @@ class _PendingCall(Generic[_Result]):
         report_cleanup(None)
 
 
-def _create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
+def create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
     """Return a future of the running loop, and a function with which any thread can resolve it."""
     loop = asyncio.get_running_loop()
     future: asyncio.Future[None] = loop.create_future()
@@ -126,20 +146,36 @@ def _create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
     return future, resolve_future
 
 
-_poller_error: RuntimeError | None = None
-
-
 async def _start_poller(_: Context) -> None:
-    """Start grpcio's poller thread, and keep it while no channel exists."""
-    global _poller_error
-    if _poller_error:
-        # grpcio has counted the failed start as a success, and would crash the process at its next use.
-        raise RuntimeError(f"grpcio's poller thread failed to start, so this process must restart: {_poller_error}")
-    try:
-        grpc.aio.init_grpc_aio()
-    except RuntimeError as error:
-        _poller_error = error
-        raise
+    """Start grpcio's poller, and keep it while no channel exists.
+
+    grpcio counts a failed start of that thread as a success, and crashes the process at its next use. So the poller
+    gets a thread that runs already, through the name by which grpcio's extension refers to the module threading.
+    """
+    starter_id = threading.get_ident()
+    extension = vars(sys.modules["grpc._cython.cygrpc"])
+    with contextlib.closing(_Worker("quorate-poller")) as worker:
+
+        class PollerThread(threading.Thread):
+            def start(self) -> None:
+                if threading.get_ident() == starter_id:
+                    worker.submit_function(self.run)
+                else:
+                    super().start()
+
+        extension["threading"] = types.SimpleNamespace(**{**vars(threading), "Thread": PollerThread})
+        try:
+            grpc.aio.init_grpc_aio()
+        finally:
+            extension["threading"] = threading
+
+
+def _wait_for_outcome(outcomes: queue.SimpleQueue[None], timeout: float | None) -> None:
+    # The second wait starts after the first, so that a pause of the whole process is no stall.
+    for seconds in (None if timeout is None else limit_timeout(timeout), STALL_TIMEOUT):
+        with contextlib.suppress(queue.Empty):
+            return outcomes.get(timeout=seconds)
+    raise OutcomeUnknownError("the package's event loop is blocked, so the call may or may not take effect")
 
 
 class Runtime:
@@ -150,11 +186,15 @@ class Runtime:
         #: It ends if the event loop stops.
         self.context = Context()
         self._pending_calls: set[Callable[[BaseException], None]] = set()
+        #: Another thread calls them while the event loop is blocked, as by a finalizer of the application.
+        self.deadline_checks: set[Callable[[], object]] = set()
+        self._has_loop_responded = True
         with contextlib.ExitStack() as cleanup:
-            self._callback_worker = cleanup.enter_context(contextlib.closing(_Worker("quorate-callbacks")))
+            self._callback_worker = _Worker("quorate-callbacks", self._check_for_stall)
+            cleanup.callback(self._callback_worker.close)
             self.lookup_worker = cleanup.enter_context(contextlib.closing(_Worker("quorate-lookups")))
             self._loop = asyncio.new_event_loop()
-            start_thread(self._run_loop, "quorate-loop")
+            self._loop_thread = start_thread(self._run_loop, "quorate-loop")
             cleanup.callback(self.call_soon, self._loop.stop)
             self.run_call(Context(), _start_poller)
             cleanup.pop_all()
@@ -168,18 +208,41 @@ class Runtime:
             for record_outcome in self._pending_calls.copy():
                 record_outcome(self.context.get_cause() or ClosedError())
 
+    def _check_for_stall(self) -> None:
+        if not self._has_loop_responded:
+            for check_deadline in self.deadline_checks.copy():
+                check_deadline()
+        elif self.deadline_checks:
+            self._has_loop_responded = False
+            self.call_soon(self._record_response)
+
+    def _record_response(self) -> None:
+        self._has_loop_responded = True
+
+    def is_loop_thread(self) -> bool:
+        """Return whether the caller is a finalizer, which the garbage collector can run on any thread."""
+        return threading.get_ident() == self._loop_thread.ident
+
     def is_inherited(self) -> bool:
         """Return whether this process is a fork, which lacks the threads."""
         return os.getpid() != self._process_id
 
     def is_running(self) -> bool:
-        return not self.is_inherited() and not self.context.has_ended()
+        # The interpreter stops the package's threads before it runs the last finalizers.
+        return not self.is_inherited() and not self.context.has_ended() and not sys.is_finalizing()
 
     def raise_if_inherited(self) -> None:
         if self.is_inherited():
             raise QuorateError(
                 "the Client was created before a fork: use the start method spawn, and one Client for each process"
             )
+
+    def raise_unless_wait_can_end(self) -> None:
+        self.context.raise_if_ended()
+        if sys.is_finalizing():
+            raise ClosedError("the interpreter is shutting down")
+        if self.is_loop_thread():
+            raise QuorateError("a finalizer that runs on the package's event loop can call only close")
 
     def call_soon(self, function: Callable[[], object]) -> None:
         """Run function in the thread of the event loop."""
@@ -204,10 +267,11 @@ class Runtime:
         self.raise_if_inherited()
         # Unlike threading.Event, it has no Python code in which KeyboardInterrupt could leave a mutex locked.
         outcomes: queue.SimpleQueue[None] = queue.SimpleQueue()
-        call = _PendingCall(operation, undo, outcomes.put)
+        call = _PendingCall(operation, undo, outcomes.put, threading.get_ident())
+        self.raise_unless_wait_can_end()
         try:
             self._start_call(call, parent, timeout)
-            outcomes.get()
+            _wait_for_outcome(outcomes, timeout)
             return self._finish_call(call)
         except BaseException as error:
             cleanups: queue.SimpleQueue[None] = queue.SimpleQueue()
@@ -220,14 +284,16 @@ class Runtime:
         self,
         parent: Context,
         operation: Callable[[Context], Awaitable[_Result]],
-        undo: Callable[[_Result], Awaitable[object]] | None = None,
-        timeout: float | None = None,
+        undo: Callable[[_Result], Awaitable[object]] | None,
+        timeout: float | None,
+        caller_id: int,
     ) -> _Result:
         """Be run_call for a task of another event loop. The task's cancellation is the exception."""
         self.raise_if_inherited()
-        outcome, report_outcome = _create_future()
-        cleanup, report_cleanup = _create_future()
-        call = _PendingCall(operation, undo, report_outcome)
+        outcome, report_outcome = create_future()
+        cleanup, report_cleanup = create_future()
+        call = _PendingCall(operation, undo, report_outcome, caller_id)
+        self.raise_unless_wait_can_end()
         try:
             self._start_call(call, parent, timeout)
             await outcome
@@ -273,7 +339,8 @@ class Runtime:
 
 
 _runtime: Runtime | None = None
-_runtime_mutex = threading.Lock()
+# A signal handler or a finalizer can create a client while its thread holds it.
+_runtime_mutex = threading.RLock()
 
 
 def get_runtime() -> Runtime:

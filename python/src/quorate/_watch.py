@@ -24,6 +24,7 @@ class Watcher:
     range_end: bytes
     #: All changes up to it were handled.
     revision: int
+    omits_puts: bool = False
 
     async def follow_changes(self, context: Context, handle_changes: Callable[[list[pb.KeyValue]], None]) -> None:
         """Pass whole revisions, or no changes for a progress notice, to handle_changes until an error is final."""
@@ -73,9 +74,28 @@ class Watcher:
 
         await self.connection.retry_attempts(context, follow_stream)
 
+    async def follow_until(self, context: Context, is_done: Callable[[list[pb.KeyValue]], bool]) -> list[pb.KeyValue]:
+        """Return the first argument of follow_changes' handler for which is_done is true."""
+        results: list[list[pb.KeyValue]] = []
+
+        def handle_changes(changes: list[pb.KeyValue]) -> None:
+            if is_done(changes):
+                results.append(changes)
+                watch_context.cancel(ClosedError("the event has arrived"))
+
+        with Context(context) as watch_context:
+            try:
+                await self.follow_changes(watch_context, handle_changes)
+            except QuorateError:
+                if not results:
+                    raise
+        return results[0]
+
     async def _generate_requests(self, context: Context, answered: Flag) -> AsyncIterator[pb.WatchRequest]:
         """Request a progress notice at every PROGRESS_INTERVAL, and look for another link if it is late."""
         creation = pb.WatchCreation(key=self.key, range_end=self.range_end, start_revision=self.revision + 1)
+        if self.omits_puts:
+            creation.filters.append(pb.WatchCreation.NO_PUT)
         yield pb.WatchRequest(creation=creation)
         selector = self.connection.selector
         delay = selector.get_request_delay()
@@ -105,21 +125,13 @@ async def wait_for_event(
     is_expected: Callable[[pb.KeyValue], bool],
 ) -> bool:
     """Return True at the first expected event after revision, or False if the history no longer has all events."""
-    is_found = False
-
-    def handle_changes(changes: list[pb.KeyValue]) -> None:
-        nonlocal is_found
-        if any(map(is_expected, changes)):
-            is_found = True
-            watch_context.cancel(ClosedError("the event has arrived"))
-
-    with Context(context) as watch_context:
-        try:
-            await Watcher(connection, *key_range, revision).follow_changes(watch_context, handle_changes)
-        except QuorateError as error:
-            if not is_found and not isinstance(error, CompactedError):
-                raise
-    return is_found
+    try:
+        await Watcher(connection, *key_range, revision).follow_until(
+            context, lambda changes: any(map(is_expected, changes))
+        )
+    except CompactedError:
+        return False
+    return True
 
 
 def build_cancellation_error(response: pb.WatchResponse) -> RequestError:

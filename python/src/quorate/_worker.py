@@ -4,18 +4,13 @@ from __future__ import annotations
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
-from ._contender import ContenderServices
+from ._contender import ContenderServices, Departure
 from ._context import Context
-from ._holder import Holder
+from ._holder import Holder, send_fenced_call
 from ._lock_lease import LockLease
-from ._outcome import get_failure
-from .errors import ClosedError, LockLostError, RequestError
+from ._outcome import is_worker_rejection
+from .errors import ClosedError, RequestError
 from .transactions import decode_key
-
-
-def raise_if_fence_failed(error: RequestError) -> None:
-    if get_failure(error).reason == coordination.Failure.REASON_FENCE_FAILED:
-        raise LockLostError(f"a lock in fences was lost: {error}") from None
 
 
 class Worker(Holder):
@@ -30,6 +25,8 @@ class Worker(Holder):
         #: Whether the application has received the job. Otherwise its release does not count as an attempt.
         self.is_started = False
         self.claims_next = False
+        #: For the job of an iterator, the error of the last completion, if further jobs would get it too.
+        self.rejection: RequestError | None = None
         self.successor: Worker | None = None
         self._request = request
 
@@ -50,12 +47,28 @@ class Worker(Holder):
             self.job = (await self._send_wait(context)).job
 
     def _is_unused(self, token: int) -> bool:
-        return not self.is_started or token != self.token
+        return not self.is_started or self.is_shut_down or self.rejection is not None or token != self.token
+
+    def needs_explicit_release(self) -> bool:
+        # A completion can have claimed the next item.
+        return self._is_unused(self.token) or self._departure in (Departure.PENDING, Departure.UNKNOWN)
 
     async def complete_item(
+        self, context: Context, operations: list[coordination.Operation], holders: list[Holder]
+    ) -> None:
+        self.rejection = None
+        try:
+            await send_fenced_call(context, holders, lambda fences: self._send_completion(context, operations, fences))
+        except RequestError as error:
+            if self.claims_next and is_worker_rejection(error):
+                self.rejection = error
+            raise
+
+    async def _send_completion(
         self, context: Context, operations: list[coordination.Operation], fences: list[coordination.Fence]
     ) -> None:
         async with self._leave_lease(context):
+            self.is_finished = True
             send_time = self._lease.send_time
             request = coordination.CompleteRequest(
                 key=self.key,
@@ -65,15 +78,20 @@ class Worker(Holder):
                 fences=fences,
                 claim_next=self.claims_next and self._lease.is_shared,
             )
-            try:
-                response = await self._send_final_command(context, request, coordination.CompleteResponse)
-            except RequestError as error:
-                raise_if_fence_failed(error)
-                raise
+            response = await self._send_final_command(context, request, coordination.CompleteResponse)
         if isinstance(response, coordination.CompleteResponse):
             self._start_successor(response.contender, response.job, send_time)
         else:
             self._start_successor(response, coordination.Job(), send_time)
+
+    async def _shows_effect(
+        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest
+    ) -> bool:
+        if isinstance(request, coordination.TransferRequest):
+            return True
+        read = pb.RangeRequest(key=self.name + b"/items/" + self.job.item.id, keys_only=True)
+        items = (await self.connection.read_range(context, read)).key_values
+        return all(item.create_revision > request.item_revision for item in items)
 
     def _start_successor(self, stored: coordination.Contender, job: coordination.Job, send_time: float) -> None:
         if not stored.token:

@@ -8,16 +8,18 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import sys
+import functools
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
-from ._interface import AsyncInterface, AsyncResource, Call
-from ._ownership import Ownership
-from ._runtime import Runtime
+from ._arguments import convert_timeout
+from ._cancel_scope import CancelScope, active_scopes, stop_blocks
+from ._context import limit_timeout
+from ._interface import AsyncInterface, AsyncResource, get_task_id
+from ._runtime import create_future
 from .cache import BaseCache
 from .client import BaseClient
-from .errors import ClosedError, QuorateError, SessionEndedError, SuspendedError
+from .errors import ClosedError, QuorateError, SuspendedError
 from .lock import BaseLock
 from .session import BaseSession
 from .watch import BaseWatch, Change
@@ -28,55 +30,35 @@ __all__ = ["Cache", "Client", "Job", "JobIterator", "Lock", "Session", "Watch", 
 _Session = TypeVar("_Session", bound="Session")
 
 
-class _CancelScope:
-    """A block of the current task that a session can cancel, as a deadline cancels that of asyncio.timeout."""
-
-    def __init__(self, handles_suspension: bool) -> None:
-        task = asyncio.current_task()
-        assert task
-        self.task = task
-        #: Whether the block is one of guard_work, after which the task can continue.
-        self.handles_suspension = handles_suspension
-        self.is_working = not handles_suspension
-        self._cause: QuorateError | None = None
-        self._cancel_count = task.cancelling() if sys.version_info >= (3, 11) else 0
-
-    def cancel_block(self, cause: QuorateError) -> None:
-        if self.is_working and not self._cause:
-            self._cause = cause
-            self.task.cancel()
-
-    def raise_cause(self, error_type: type[BaseException] | None) -> None:
-        """Replace the scope's own cancellation by its cause. Another exception or cancellation takes precedence."""
-        if self._cause:
-            is_only_cancellation = sys.version_info < (3, 11) or self.task.uncancel() <= self._cancel_count
-            if error_type is None or (is_only_cancellation and issubclass(error_type, asyncio.CancelledError)):
-                raise self._cause
-
-
 class Session(BaseSession, AsyncResource):
-    """When it ends or is suspended, it cancels the block of its `async with`, which then raises the cause."""
+    """When it ends or is suspended, it cancels the block of its `async with`, which then raises the cause.
 
-    def __init__(self, runtime: Runtime, ownership: Ownership, request_timeout: float, lease_id: int = 0) -> None:
-        super().__init__(runtime, ownership, request_timeout, lease_id)
-        self._scopes: list[_CancelScope] = []
+    So does a close by another task. The cancellation is repeated if the block has not ended after two thirds of the
+    time until another holder can start, but at least 0.25 s and at most 10 s.
+    """
 
     async def __aenter__(self: _Session) -> _Session:
-        self._scopes.append(_CancelScope(handles_suspension=False))
+        CancelScope(self._ownership, handles_suspension=False)
+        self._monitor_deadline()
         # The event loop may have been blocked since the grant.
         if cause := self._ownership.get_stop_cause():
             await self.__aexit__(type(cause))
             raise cause
         return self
 
-    async def __aexit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    async def __aexit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object
+    ) -> None:
         """Close the session. Unless the cluster confirms that it has lasted, raise the cause."""
         try:
-            scope = next(scope for scope in reversed(self._scopes) if not scope.handles_suspension)
-            self._scopes.remove(scope)
-            scope.raise_cause(error_type)
+            self._record_exit(error)
+            scopes = [scope for scope in self._list_scopes() if not scope.handles_suspension]
+            # Another task, such as that of an asynchronous generator's finalizer, can end a block.
+            task_id = get_task_id()
+            next((scope for scope in reversed(scopes) if scope.owner_id == task_id), scopes[-1]).exit_block(error_type)
             if not error_type and self._needs_confirmation():
-                await self._run_call(Call(self._ownership.cluster_context, self._confirm_ownership))
+                await self._stop_other_blocks(task_id)
+                await self._run_call(self._prepare_request(self._confirm_ownership))
         finally:
             if error_type is GeneratorExit:
                 # The garbage collector is closing the coroutine, which can no longer await.
@@ -90,44 +72,52 @@ class Session(BaseSession, AsyncResource):
 
         A suspension during this block does not cancel that of `async with`, so the work can start again.
         """
-        scope = _CancelScope(handles_suspension=True)
-        self._scopes.append(scope)
+        scope = CancelScope(self._ownership, handles_suspension=True)
         error_type = None
         try:
+            self._monitor_deadline()
             while not self.is_valid():
                 await self.wait_until_resumed()
+            if scope.closure:
+                raise scope.closure
             scope.is_working = True
             yield
         except BaseException as error:
             error_type = type(error)
             raise
         finally:
-            self._scopes.remove(scope)
-            scope.raise_cause(error_type)
+            scope.exit_block(error_type)
 
     async def wait_until_ended(self, timeout: float | None = None) -> bool:
         """Wait for at most timeout seconds, and return whether the work must stop."""
-        try:
-            return not self.is_valid() or await self._run_call(self._prepare_end_wait(timeout)) or not self.is_valid()
-        except SessionEndedError:
-            return True
+        seconds = limit_timeout(convert_timeout(timeout))
+        stopped, report_stop = create_future()
+        with self._listen_for_stop(report_stop):
+            if self.is_valid():
+                await asyncio.wait([stopped], timeout=seconds)
+        return stopped.done() or not self.is_valid()
+
+    def _list_scopes(self) -> list[CancelScope]:
+        return [block for block in self._ownership.blocks.copy() if isinstance(block, CancelScope)]
+
+    async def _stop_other_blocks(self, caller_id: int) -> None:
+        scopes = [scope for scope in active_scopes.copy() if scope.ownership.ends_with(self._ownership)]
+        await stop_blocks(scopes, caller_id, "closed by another task")
 
     def _handle_stop(self, cause: QuorateError) -> None:
         super()._handle_stop(cause)
-        if not isinstance(cause, ClosedError):
-            for loop in {scope.task.get_loop() for scope in self._scopes.copy()}:
-                # A closed loop runs no work.
-                with contextlib.suppress(RuntimeError):
-                    loop.call_soon_threadsafe(self._cancel_scopes)
+        for scope in self._list_scopes():
+            scope.call_soon(functools.partial(self._cancel_scope, scope))
 
-    def _cancel_scopes(self) -> None:
+    def _cancel_scope(self, scope: CancelScope) -> None:
         """Run on the application's event loop. If that was blocked, the suspension may be over."""
         cause = self._ownership.get_stop_cause()
-        if cause and not isinstance(cause, ClosedError):
-            guards = [scope for scope in self._scopes if scope.handles_suspension]
-            for scope in guards if guards and isinstance(cause, SuspendedError) else self._scopes:
-                if scope.task.get_loop() is asyncio.get_running_loop():
-                    scope.cancel_block(cause)
+        if isinstance(cause, ClosedError):
+            cause = scope.closure
+        elif isinstance(cause, SuspendedError) and not scope.handles_suspension:
+            cause = None if any(other.handles_suspension for other in self._list_scopes()) else cause
+        if cause:
+            scope.cancel_block(cause)
 
 
 class Lock(BaseLock, Session):
@@ -184,3 +174,9 @@ class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], AsyncResource):
         with self._close_after_failure():
             await self._run_call(self._prepare_connection())
         return self
+
+    async def _stop_other_blocks(self, caller_id: int) -> None:
+        scopes = [scope for scope in active_scopes.copy() if scope.ownership.context.root is self._context]
+        for scope in scopes:
+            scope.ownership.is_shut_down = True
+        await stop_blocks(scopes, caller_id, "the client is closed")

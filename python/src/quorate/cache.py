@@ -5,7 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
-import threading
+import struct
 
 from . import _etcd_pb2 as pb
 from ._arguments import convert_timeout
@@ -20,6 +20,9 @@ from .transactions import decode_key, encode_key, encode_prefix
 # How long a cache counts as current after the start of a read whose revision it has reached.
 # A progress notice proves nothing: it may have waited behind events for any time.
 _MAX_LAG = 3 * PROGRESS_INTERVAL
+# No key is empty, so this entry of a cache's values can hold their revision and their change count.
+_HEADER_KEY = b""
+_HEADER = struct.Struct("qq")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,9 +53,10 @@ class BaseCache(Resource):
         self._runtime = runtime
         self._connection = connection
         self._key, self._range_end = encode_prefix(prefix)
-        # It makes each update atomic for the threads that read. Only the event loop writes.
-        self._mutex = threading.RLock()
-        self._values: dict[bytes, bytes] = {}
+        # The event loop must not wait for a reader's mutex, because a signal handler can interrupt that reader and wait
+        # for the event loop. So each read and each update is one operation of this dict, which the GIL makes atomic.
+        # A value is None during its deletion.
+        self._values: dict[bytes, bytes | None] = {_HEADER_KEY: _HEADER.pack(0, 0)}
         self._revision = 0
         self._change_count = 0
         self._next_change = Flag()
@@ -64,21 +68,28 @@ class BaseCache(Resource):
     def get_value(self, key: str) -> bytes | None:
         """Return the value of key, which includes the prefix."""
         self._runtime.raise_if_inherited()
-        with self._mutex:
-            return self._values.get(encode_key(key))
+        return self._values.get(encode_key(key))
 
     def get_status(self) -> CacheStatus:
         self._runtime.raise_if_inherited()
-        with self._mutex:
-            return CacheStatus(self._revision, self._error is None and read_clock() < self._current_until, self._error)
+        is_current, error = self._get_health()
+        revision, _ = _HEADER.unpack(self._values[_HEADER_KEY] or b"")
+        return CacheStatus(revision, is_current, error)
 
     def get_snapshot(self) -> Snapshot:
         self._runtime.raise_if_inherited()
-        with self._mutex:
-            status = self.get_status()
-            values = self._values.copy()
-            change_count = self._change_count
-        return Snapshot(status, {decode_key(key): value for key, value in values.items()}, change_count)
+        is_current, error = self._get_health()
+        values: dict[bytes, bytes | None] = {}
+        # Unlike copy, it cannot start the garbage collector, which could let the event loop run.
+        values.update(self._values)
+        revision, change_count = _HEADER.unpack(values.pop(_HEADER_KEY) or b"")
+        decoded = {decode_key(key): value for key, value in values.items() if value is not None}
+        return Snapshot(CacheStatus(revision, is_current, error), decoded, change_count)
+
+    def _get_health(self) -> tuple[bool, QuorateError | None]:
+        """Return is_current and error. They are written after the values, so they must be read before them."""
+        error = self._error
+        return error is None and read_clock() < self._current_until, error
 
     @run_as_call
     def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Call[Snapshot]:
@@ -145,28 +156,29 @@ class BaseCache(Resource):
         connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
         start_time = read_clock()
         key_values, revision = await connection.read_pages(context, self._key, self._range_end)
-        values = {stored.key: stored.value for stored in key_values}
-        with self._mutex:
-            if values != self._values:
-                self._signal_change()
-            self._values = values
-            self._revision = revision
-            self._current_until = start_time + _MAX_LAG
-            self._error = None
+        values: dict[bytes, bytes | None] = {stored.key: stored.value for stored in key_values}
+        values[_HEADER_KEY] = self._values.get(_HEADER_KEY)
+        if values != self._values:
+            self._signal_change()
+        self._revision = revision
+        values[_HEADER_KEY] = _HEADER.pack(revision, self._change_count)
+        self._values = values
+        self._current_until = start_time + _MAX_LAG
+        self._error = None
         self._samples.clear()
         self._watcher = Watcher(connection, self._key, self._range_end, revision)
 
     def _apply_changes(self, changes: list[pb.KeyValue]) -> None:
-        with self._mutex:
-            self._revision = self._watcher.revision
-            for change in changes:
-                if change.version == 0:
-                    self._values.pop(change.key, None)
-                else:
-                    self._values[change.key] = change.value
-            if changes:
-                self._signal_change()
-            self._consume_samples()
+        self._revision = self._watcher.revision
+        if changes:
+            self._signal_change()
+        updates = {change.key: change.value if change.version else None for change in changes}
+        updates[_HEADER_KEY] = _HEADER.pack(self._revision, self._change_count)
+        self._values.update(updates)
+        for key, value in updates.items():
+            if value is None:
+                del self._values[key]
+        self._consume_samples()
 
     def _signal_change(self) -> None:
         self._change_count += 1

@@ -13,6 +13,7 @@ from typing import Any, Generic, TypeVar
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._arguments import convert_integer, convert_seconds
+from ._barrier import Arrival
 from ._binding import describe_own_process
 from ._cluster import Cluster
 from ._connection import Connection
@@ -29,9 +30,8 @@ from ._registry import AdoptionFactory, Registry
 from ._resolver import Resolver
 from ._runtime import get_runtime
 from ._settings import FilePath, TLSFiles, parse_endpoints
-from ._watch import wait_for_event
 from .cache import BaseCache, Cache
-from .errors import ClosedError, ClusterChangedError, LockHeldError
+from .errors import ClosedError, LockHeldError
 from .lock import BaseLock, Lock, Share, encode_share
 from .session import BaseSession, Session
 from .transactions import (
@@ -321,7 +321,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
     ) -> Call[None]:
         """Wait until participant_count distinct participants have arrived. Generations start at 0, and open in order.
 
-        An arrival still counts after an error, and a repeated one changes nothing.
+        An arrival still counts after an error, and a repeated one changes nothing. If the barrier is reset before it
+        opens, the call arrives again, which fails in any generation but the first.
         """
         check_timeout(timeout)
         request = coordination.ArriveRequest(
@@ -331,20 +332,9 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
             participant_count=participant_count,
         )
 
-        def is_opening(stored: pb.KeyValue) -> bool:
-            return stored.value.isdigit() and int(stored.value) > generation
-
         async def wait_for_opening(context: Context) -> None:
-            method = COORDINATION_SERVICE + "Arrive"
-            key_range = (request.name + b"/open", b"")
-            while True:
-                connection = self._bind_connection()
-                # A restored cluster may lack the arrival.
-                with contextlib.suppress(ClusterChangedError):
-                    response = await connection.send_request(context, method, request, coordination.ArriveResponse)
-                    revision = response.header.revision
-                    if response.is_open or await wait_for_event(connection, context, key_range, revision, is_opening):
-                        return
+            while not await Arrival(self._bind_connection(), context, request).wait_for_opening():
+                pass
 
         return Call(self._context, wait_for_opening, timeout=timeout)
 

@@ -43,14 +43,16 @@ class BaseHolder(BaseSession):
         self.names = [decode_key(fence.key.rpartition(b"/")[0]) for fence in contender.fences]
         self.name = self.names[0]
         self.key = decode_key(contender.fences[0].key)
-        #: The fencing token: the create revision of key. It grows from each holder to the next.
+        #: The create revision of key. It grows from each grant to the next, and a transfer keeps it.
         self.token: int = contender.fences[0].token
+        #: The fencing token for other systems. It grows from each holder to the next, also across a transfer.
+        self.tenure = contender.tenure
 
     @run_as_call
     def commit_operations(self, *operations: Operation) -> Call[TransactionResult]:
-        """Apply operations in one transaction if all its keys still exist, and otherwise raise a SessionEndedError.
+        """Apply operations in one transaction if the lock is still held, and otherwise raise a SessionEndedError.
 
-        After OutcomeUnknownError they can still be applied, but only until the lock is released.
+        After OutcomeUnknownError they can still be applied, but only until the lock is released or transferred.
         """
         encoded = [encode_operation(operation) for operation in operations]
 

@@ -25,7 +25,7 @@ _EVENT_OVERHEAD_BYTES = 300
 
 @dataclasses.dataclass(frozen=True)
 class Change:
-    """All that one revision has changed in the watched keys."""
+    """All that one revision has changed in the watched keys. No key is in both lists."""
 
     revision: int
     written_keys: list[KeyValue]
@@ -33,6 +33,8 @@ class Change:
 
 
 def _decode_change(revision: int, events: list[pb.KeyValue]) -> Change:
+    # A transaction can put and delete one key, and only the later event counts.
+    events = list({event.key: event for event in events}.values())
     written_keys = [decode_key_value(event) for event in events if event.version]
     return Change(revision, written_keys, [decode_key(event.key) for event in events if not event.version])
 

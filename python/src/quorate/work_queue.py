@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import dataclasses
 import functools
 import secrets
@@ -11,12 +12,14 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _coordination_pb2 as coordination
+from ._connection import repeat_idempotent_write
 from ._context import Context, read_clock
+from ._holder import Holder, send_fenced_call
 from ._interface import BlockingInterface, BlockingResource, Call, Interface, Resource, prepare_wait, run_as_call
 from ._link import COORDINATION_SERVICE
 from ._outcome import is_compaction
 from ._runtime import Runtime
-from ._worker import AdoptedWorker, Worker, raise_if_fence_failed
+from ._worker import AdoptedWorker, Worker
 from .errors import ClosedError, LockHeldError, RequestError
 from .lock import BaseHolder
 from .session import BaseSession, Session
@@ -56,14 +59,17 @@ def _encode_write(operation: Put | Delete) -> coordination.Operation:
     return coordination.Operation.FromString(encode_operation(operation).SerializeToString())
 
 
-def _get_fences(holder: BaseHolder) -> list[coordination.Fence]:
+def _get_contender(holder: BaseHolder) -> Holder:
     if not isinstance(holder, BaseHolder):
         raise TypeError(f"an element of fences has the type {type(holder).__name__}, expected Lock or Job")
-    return holder._contender.fences
+    return holder._contender
 
 
 class BaseJob(BaseHolder):
-    """A claimed item. Unless it was completed, close or its loss returns it to the queue, which counts the attempt."""
+    """A claimed item. Unless it was completed, close or its loss returns it to the queue, which counts the attempt.
+
+    That is not counted if its `with` block is interrupted by KeyboardInterrupt, sys.exit(0) or the client's close.
+    """
 
     def __init__(self, runtime: Runtime, worker: Worker, request_timeout: float) -> None:
         """Use a method of WorkQueue."""
@@ -84,8 +90,8 @@ class BaseJob(BaseHolder):
         the item is completed or returns to the queue.
         """
         encoded = list(map(_encode_write, operations))
-        encoded_fences = [fence for holder in fences for fence in _get_fences(holder)]
-        return self._prepare_request(lambda context: self._worker.complete_item(context, encoded, encoded_fences))
+        holders = list(map(_get_contender, fences))
+        return self._prepare_request(lambda context: self._worker.complete_item(context, encoded, holders))
 
 
 class Job(BaseJob, Session):
@@ -120,6 +126,8 @@ class BaseJobIterator(Resource, Generic[_Job]):
     """The jobs of one worker. Each completion also claims the next job, which saves a request.
 
     A job is closed when the next one is requested, and when the iterator is closed or no longer referenced.
+    If further jobs would get the error of its completion too, as at a denied permission or a full quota, the job
+    returns without using an attempt, and the request for the next one raises that error.
     """
 
     def __init__(self, work_queue: BaseWorkQueue[_Job, Any]) -> None:
@@ -143,6 +151,12 @@ class BaseJobIterator(Resource, Generic[_Job]):
             # Otherwise a reference to one job would keep all later ones in memory.
             previous.successor = None
         self._iteration.worker = None
+        if previous and previous.rejection:
+            raise copy.copy(previous.rejection)
+        if successor and isinstance(successor.context.get_cause(), ClosedError):
+            # The completion was still in progress, and has released the claim that it has made.
+            await successor.wait_for_release(read_clock())
+            successor = None
         with Context(context, self._iteration.context) as claim_context:
             job = await self._queue._claim_job(claim_context, successor=successor)
         job._worker.claims_next = True
@@ -200,7 +214,7 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
         """
         if max_attempts < 1:
             raise ValueError(f"max_attempts is {max_attempts}, expected at least 1")
-        holders = list(fences)
+        holders = list(map(_get_contender, fences))
         listed = [item if isinstance(item, Item) else Item(item) for item in items]
         request = coordination.SubmitRequest(
             name=self._encoded_name,
@@ -214,7 +228,6 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             ],
             max_attempts=max_attempts,
             dead_letter_prefix=encode_value(dead_letter_prefix),
-            fences=[fence for holder in holders for fence in _get_fences(holder)],
         )
 
         async def send_submission(context: Context) -> list[Submission]:
@@ -260,13 +273,20 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
         return self._iterator_type(self)
 
     async def _send_submission(
-        self, context: Context, request: coordination.SubmitRequest, holders: list[BaseHolder], has_known_ids: bool
+        self, context: Context, request: coordination.SubmitRequest, holders: list[Holder], has_known_ids: bool
     ) -> coordination.SubmitResponse:
         """since_revision precedes the first attempt. A recent one lets the caller reuse the ID of a completed item."""
         connection = self._client._bind_connection()
         for holder in holders:
             # Its token would mean nothing in a later cluster.
-            holder._contender.cluster_context.raise_if_ended()
+            holder.cluster_context.raise_if_ended()
+
+        async def send_request(is_repeatable: bool, fences: list[coordination.Fence]) -> coordination.SubmitResponse:
+            del request.fences[:]
+            request.fences.extend(fences)
+            method = COORDINATION_SERVICE + "Submit"
+            return await connection.send_request(context, method, request, coordination.SubmitResponse, is_repeatable)
+
         needs_read = has_known_ids
         while True:
             if needs_read:
@@ -274,10 +294,12 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             else:
                 request.since_revision = connection.selector.current.cluster.highest_revision
             try:
-                method = COORDINATION_SERVICE + "Submit"
-                return await connection.send_idempotent_write(context, method, request, coordination.SubmitResponse)
+                return await repeat_idempotent_write(
+                    lambda is_repeatable: send_fenced_call(
+                        context, holders, functools.partial(send_request, is_repeatable)
+                    )
+                )
             except RequestError as error:
-                raise_if_fence_failed(error)
                 if not is_compaction(error):
                     raise
             needs_read = True

@@ -1,0 +1,99 @@
+"""The cancellation of the asyncio blocks that work under a session."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import sys
+from collections.abc import Callable
+
+from ._ownership import Block, Ownership
+from ._runtime import create_future
+from .errors import ClosedError, QuorateError
+
+# The bounds of the time between the first cancellation of a block and the second, in which its cleanup can run.
+_MIN_CLEANUP_TIME = 0.25
+_MAX_CLEANUP_TIME = 10.0
+# A close waits for the cleanup, and then for the repeated cancellations.
+_CLOSE_CLEANUP_TIME = 2.0
+_CLOSE_TIMEOUT = _CLOSE_CLEANUP_TIME + 1
+# A timer's cancellation can meet the same absorbing step each time, so several iterations of the loop in a row get one.
+_BURST_CANCEL_COUNT = 8
+_BURST_INTERVAL = 0.05
+
+#: The scopes of all sessions and event loops.
+active_scopes: set[CancelScope] = set()
+
+
+class CancelScope(Block):
+    """A block of the current task that a session can cancel, as a deadline cancels that of asyncio.timeout.
+
+    Any code can absorb a cancellation, as asyncio.wait_for does before Python 3.12, so it is repeated until the exit.
+    """
+
+    def __init__(self, ownership: Ownership, handles_suspension: bool) -> None:
+        task = asyncio.current_task()
+        assert task
+        super().__init__(id(task))
+        self.task = task
+        self.ownership = ownership
+        #: Whether the block is one of guard_work, after which the task can continue.
+        self.handles_suspension = handles_suspension
+        self.is_working = not handles_suspension
+        self._cause: QuorateError | None = None
+        self._initial_cancel_count = task.cancelling() if sys.version_info >= (3, 11) else 0
+        self._cancel_count = 0
+        self._exit_listeners: list[Callable[[None], object]] = []
+        ownership.blocks.append(self)
+        active_scopes.add(self)
+
+    def call_soon(self, function: Callable[[], object]) -> None:
+        """Run function on the task's event loop. A closed loop runs no work."""
+        with contextlib.suppress(RuntimeError):
+            self.task.get_loop().call_soon_threadsafe(function)
+
+    def cancel_block(self, cause: QuorateError, cleanup_time: float | None = None) -> None:
+        """By default, the cleanup gets most of the time until another holder can start."""
+        if self.is_working and not self._cause and self in active_scopes:
+            self._cause = cause
+            if cleanup_time is None:
+                cleanup_time = min(self.ownership.get_exclusive_time() * 2 / 3, _MAX_CLEANUP_TIME)
+            self._cancel_task(max(cleanup_time, _MIN_CLEANUP_TIME))
+
+    def _cancel_task(self, delay: float) -> None:
+        if self in active_scopes and self.task.cancel():
+            self._cancel_count += 1
+            next_delay = 0 if self._cancel_count % _BURST_CANCEL_COUNT else _BURST_INTERVAL
+            self.task.get_loop().call_later(delay, self._cancel_task, next_delay)
+
+    def exit_block(self, error_type: type[BaseException] | None) -> None:
+        """Replace the scope's cancellations by their cause. Another exception or cancellation takes precedence."""
+        self.ownership.blocks.remove(self)
+        active_scopes.discard(self)
+        for report_exit in self._exit_listeners:
+            report_exit(None)
+        is_only_cancellation = self._cancel_count > 0
+        if sys.version_info >= (3, 11):
+            for _ in range(self._cancel_count):
+                is_only_cancellation = self.task.uncancel() <= self._initial_cancel_count
+        cause = self._cause or self.closure
+        if cause and (not error_type or (is_only_cancellation and issubclass(error_type, asyncio.CancelledError))):
+            raise cause
+
+    def start_close(self, cause: ClosedError) -> asyncio.Future[None]:
+        """Cancel the block from any event loop, and return a future of its exit."""
+        exited, report_exit = create_future()
+        self._exit_listeners.append(report_exit)
+        self.closure = cause
+        if self not in active_scopes or not self.is_working or self.task.done():
+            report_exit(None)
+        self.call_soon(functools.partial(self.cancel_block, cause, _CLOSE_CLEANUP_TIME))
+        return exited
+
+
+async def stop_blocks(scopes: list[CancelScope], caller_id: int, message: str) -> None:
+    """Cancel those of scopes that have work and belong to other tasks than that of caller_id. Wait for their exit."""
+    others = [scope for scope in scopes if scope.owner_id != caller_id and not scope.ownership.is_finished]
+    if others:
+        await asyncio.wait([scope.start_close(ClosedError(message)) for scope in others], timeout=_CLOSE_TIMEOUT)

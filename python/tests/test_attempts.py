@@ -1,0 +1,129 @@
+"""Which ends of a job use up an attempt or stop its worker, and when a completion succeeds."""
+
+import asyncio
+import contextlib
+import json
+import pathlib
+from concurrent import futures
+
+import pytest
+from conftest import TIMEOUT, Deployment, Interceptors, Send, lose_next_call, run_async, send_request, wait_until
+from google.protobuf.message import Message
+
+import quorate
+from quorate import _coordination_pb2 as coordination
+from quorate._context import Context
+from quorate._link import COORDINATION_SERVICE
+
+# The Go package's tests read the same table.
+ERROR_TABLE_PATH = pathlib.Path(__file__).resolve().parents[2] / "test/clients/testdata/completion_errors.json"
+
+
+@pytest.fixture
+def client(deployment: Deployment) -> quorate.Client:
+    deployment.start_replica()
+    return deployment.open_client()
+
+
+def test_completion_errors_decide_whether_worker_stops(client: quorate.Client, interceptors: Interceptors) -> None:
+    async def reject_call(*_: object) -> object:
+        del interceptors["Complete"]
+        raise quorate.RequestError(row["code"], row["message"])
+
+    for row in json.loads(ERROR_TABLE_PATH.read_text()):
+        work_queue = client.get_queue(row["name"])
+        work_queue.submit_items("scene")
+        interceptors["Complete"] = reject_call
+        with work_queue.iterate_jobs() as jobs:
+            with pytest.raises(quorate.RequestError), next(jobs) as job:
+                job.complete_item()
+            if row["stops_worker"]:
+                with pytest.raises(quorate.RequestError) as rejection:
+                    next(jobs)
+                assert rejection.value.message == row["message"]
+            assert next(jobs).attempt == (1 if row["stops_worker"] else 2), row["name"]
+
+
+@pytest.mark.parametrize("has_own_lease", [False, True])
+def test_only_shutdown_uses_no_attempt(client: quorate.Client, has_own_lease: bool) -> None:
+    work_queue = client.get_queue("q")
+    work_queue.submit_items("scene")
+    attempts = []
+    for error in (KeyboardInterrupt(), SystemExit(0), SystemExit(1), ValueError(), ValueError()):
+        with contextlib.suppress(type(error)), work_queue.claim_job(TIMEOUT) as job:
+            attempts.append(job.attempt)
+            if has_own_lease:
+                job.get_lease_id()
+            raise error
+    assert attempts == [1, 1, 1, 2, 3]
+
+
+def test_close_returns_prefetched_job_without_attempt(deployment: Deployment, client: quorate.Client) -> None:
+    client.get_queue("q").submit_items("first", "second")
+    with deployment.open_client() as worker:
+        jobs = worker.get_queue("q").iterate_jobs()
+        next(jobs).complete_item()
+    assert client.get_queue("q").claim_job(TIMEOUT).attempt == 1
+
+
+@run_async
+async def test_close_beside_workers_uses_no_attempt(deployment: Deployment, client: quorate.Client) -> None:
+    is_working = asyncio.Event()
+
+    async def run_worker() -> None:
+        async for job in tasks.get_queue("q").iterate_jobs():
+            async with job:
+                is_working.set()
+                await asyncio.sleep(TIMEOUT)
+
+    async with deployment.create_async_client() as tasks:
+        workers = asyncio.gather(*(run_worker() for _ in range(8)), return_exceptions=True)
+        await asyncio.to_thread(wait_until, lambda: len(client.list_keys("q/")) == 8)
+        client.get_queue("q").submit_items("scene")
+        await is_working.wait()
+    await workers
+    assert client.get_queue("q").claim_job(TIMEOUT).attempt == 1
+
+
+def test_iteration_continues_beside_completion(client: quorate.Client, interceptors: Interceptors) -> None:
+    async def delay_response(context: Context, _: Message, send: Send) -> object:
+        del interceptors["Complete"]
+        response = await send()
+        while job._worker.claims_next:
+            await context.sleep_unless_ended(0.01)
+        return response
+
+    client.get_queue("q").submit_items("first", "second")
+    with client.get_queue("q").iterate_jobs() as jobs:
+        job = next(jobs)
+        interceptors["Complete"] = delay_response
+        completion = futures.ThreadPoolExecutor(1).submit(job.complete_item)
+        wait_until(lambda: "Complete" not in interceptors)
+        following = next(jobs)
+        assert (following.value, following.attempt, completion.result()) == (b"second", 1, None)
+
+
+def test_lost_completion_is_repeated_beside_other_claim(client: quorate.Client, interceptors: Interceptors) -> None:
+    work_queue = client.get_queue("q")
+    work_queue.submit_items("older", "adopted")
+    older, transferred = work_queue.claim_job(), work_queue.claim_job()
+    with client.open_session() as session:
+        transferred.transfer_to_lease(session.lease_id)
+        job = work_queue.adopt_job(session, TIMEOUT)
+        # A cluster that refuses a lease's second worker prevents the case.
+        with contextlib.suppress(quorate.RequestError):
+            older.transfer_to_lease(session.lease_id)
+        lose_next_call(interceptors, "Complete", is_executed=False)
+        job.complete_item(quorate.Put("result", "done"))
+    assert client.get_key("result")
+
+
+@pytest.mark.usefixtures("_without_watches")
+def test_lost_completion_fails_after_foreign_release(client: quorate.Client, interceptors: Interceptors) -> None:
+    client.get_queue("q").submit_items("scene")
+    job = client.get_queue("q").claim_job()
+    release = coordination.ReleaseRequest(key=job.key.encode(), token=job.token, lease=job.lease_id, epoch=1)
+    send_request(client, COORDINATION_SERVICE + "Release", release, coordination.ReleaseResponse)
+    lose_next_call(interceptors, "Complete", is_executed=False)
+    with pytest.raises(quorate.LockLostError):
+        job.complete_item(quorate.Put("result", "done"))

@@ -1,0 +1,100 @@
+"""`with` blocks whose lock ends: absorbed cancellations, and a close by another task or thread."""
+
+import asyncio
+import contextlib
+from concurrent import futures
+
+import pytest
+from conftest import TIMEOUT, Deployment, break_lock, run_async
+
+import quorate
+
+
+@pytest.fixture
+def client(deployment: Deployment) -> quorate.Client:
+    deployment.start_replica()
+    return deployment.open_client()
+
+
+@pytest.mark.parametrize("is_guarded", [False, True])
+@run_async
+async def test_absorbed_cancellation_is_repeated(
+    deployment: Deployment, client: quorate.Client, is_guarded: bool
+) -> None:
+    async with deployment.create_async_client() as tasks:
+        lock = await tasks.acquire_lock("job")
+        with pytest.raises(quorate.LockLostError):  # noqa: PT012
+            async with lock.guard_work() if is_guarded else lock:
+                client.delete_key(lock.key)
+                for _ in range(12):
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await asyncio.sleep(TIMEOUT)
+                        pytest.fail("the block has continued")
+                await asyncio.sleep(TIMEOUT)
+        # No cancellation is left over.
+        await asyncio.sleep(0.1)
+
+
+@run_async
+async def test_cleanup_of_broken_lock_is_not_canceled(deployment: Deployment, client: quorate.Client) -> None:
+    is_cleaned_up = False
+    async with deployment.create_async_client() as tasks:
+        with pytest.raises(quorate.LockLostError):  # noqa: PT012
+            async with await tasks.acquire_lock("job") as lock:
+                break_lock(client, lock)
+                try:
+                    await asyncio.sleep(TIMEOUT)
+                finally:
+                    await asyncio.sleep(0.4)
+                    is_cleaned_up = True
+    assert is_cleaned_up
+
+
+@pytest.mark.parametrize("closed_object", ["client", "lock", "session"])
+@run_async
+async def test_close_by_other_task_stops_block(
+    deployment: Deployment, client: quorate.Client, closed_object: str
+) -> None:
+    is_working = asyncio.Event()
+    was_held_at_exit: list[bool] = []
+
+    async def hold_lock() -> None:
+        async with lock:
+            is_working.set()
+            try:
+                await asyncio.sleep(TIMEOUT)
+            finally:
+                was_held_at_exit.append(bool(client.get_key(lock.key)))
+
+    async with deployment.create_async_client() as tasks:
+        session = await tasks.open_session()
+        client.acquire_lock("job").transfer_to_lease(await session.get_lease_id())
+        lock = await tasks.adopt_lock("job", session, TIMEOUT)
+        holder = asyncio.create_task(hold_lock())
+        await is_working.wait()
+        await {"client": tasks.close, "lock": lock.close, "session": session.close}[closed_object]()
+        with pytest.raises(quorate.ClosedError):
+            await holder
+    assert was_held_at_exit == [True]
+
+
+@run_async
+async def test_block_may_close_or_complete_in_child_task(deployment: Deployment, client: quorate.Client) -> None:
+    async def complete_job() -> None:
+        await job.complete_item()
+
+    client.get_queue("q").submit_items("scene")
+    async with deployment.create_async_client() as tasks:
+        async with await tasks.acquire_lock("job") as lock:
+            await asyncio.create_task(lock.close())
+            await tasks.get_key("key")
+        async with await tasks.get_queue("q").claim_job() as job:
+            await asyncio.create_task(complete_job())
+            await tasks.get_key("key")
+
+
+def test_close_by_other_thread_is_raised(client: quorate.Client) -> None:
+    with client.acquire_lock("job") as lock:
+        lock.close()
+    with pytest.raises(quorate.ClosedError), client.acquire_lock("job"):
+        futures.ThreadPoolExecutor(1).submit(client.close).result()
