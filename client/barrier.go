@@ -37,7 +37,8 @@ func (b Barrier) Wait(ctx context.Context, participant string, generation uint64
 		if isOpen {
 			return nil
 		}
-		if err = convertFailure(err); err != nil && !errors.Is(err, rpctypes.ErrCompacted) && !canFollowCluster(ctx, err) {
+		err = convertFailure(err)
+		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) && !b.client.connection.canFollowCluster(ctx, err) {
 			return fmt.Errorf("wait at barrier %q: %w", b.name, err)
 		}
 	}
@@ -46,7 +47,7 @@ func (b Barrier) Wait(ctx context.Context, participant string, generation uint64
 // arriveAndWatch returns neither isOpen nor an error if a new arrival is needed.
 func (b Barrier) arriveAndWatch(ctx context.Context, participant string, generation uint64) (isOpen bool, err error) {
 	c := b.client
-	id := generationID{cluster: getBoundCluster(ctx), name: b.name, generation: generation}
+	id := generationID{cluster: c.connection.getBoundCluster(ctx), name: b.name, generation: generation}
 	_, sinceRevision, err := c.readGeneration(ctx, id, 0)
 	if err != nil {
 		return false, err
@@ -86,7 +87,8 @@ func (c *Client) sendArrival(
 		isChanged := hasReason(err, coordinationpb.Failure_REASON_BARRIER_CHANGED)
 		// An attempt can have opened the generation, and a reset can have followed.
 		if isRepeated || isUnanswered || isChanged {
-			if hasOpened, err := c.findOpening(ctx, id, request.SinceRevision); hasOpened || err != nil {
+			hasOpened, err := c.findVersion(ctx, id.formatOpenKey(), request.SinceRevision, id.isOpenIn)
+			if hasOpened || err != nil {
 				return 0, hasOpened, err
 			}
 		}
@@ -107,21 +109,6 @@ func (c *Client) readGeneration(
 ) (isOpen bool, currentRevision int64, err error) {
 	response, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: id.formatOpenKey(), Revision: revision})
 	return slices.ContainsFunc(response.GetKvs(), id.isOpenIn), response.GetHeader().GetRevision(), err
-}
-
-// findOpening reports whether the generation has been open at any time between sinceRevision and this call.
-func (c *Client) findOpening(ctx context.Context, id generationID, sinceRevision int64) (hasOpened bool, err error) {
-	hasOpened, currentRevision, err := c.readGeneration(ctx, id, 0)
-	if hasOpened || err != nil || currentRevision == sinceRevision {
-		return hasOpened, err
-	}
-	w := &watcher{key: id.formatOpenKey(), revision: sinceRevision}
-	w.handleEvents = func(events []*mvccpb.Event) (isDone bool) {
-		hasOpened = slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return id.isOpenIn(event.Kv) })
-		return hasOpened || w.revision >= currentRevision
-	}
-	err = c.connection.runWatcher(ctx, w)
-	return hasOpened, err
 }
 
 type generationID struct {

@@ -148,7 +148,7 @@ func New(config Config) (*Client, error) {
 // BindToCluster returns a context for requests that refer to revisions of the cluster that the client has used so far.
 // They fail with ErrClusterChanged instead of going to another one. A context that is already bound keeps its cluster.
 func (c *Client) BindToCluster(ctx context.Context) context.Context {
-	if getBoundCluster(ctx) != nil {
+	if c.connection.getBoundCluster(ctx) != nil {
 		return ctx
 	}
 	return c.connection.selector.current.Load().cluster.bindContext(ctx)

@@ -101,6 +101,9 @@ func (c *connection) Invoke(ctx context.Context, method string, request, respons
 
 // NewStream implements grpc.ClientConnInterface. A stream stays on the link on which it opens.
 func (c *connection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, _ ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+	if method == etcdserverpb.KV_RangeStream_FullMethodName {
+		return &rangeStream{connection: c, ctx: ctx, description: description}, nil
+	}
 	err = c.sendRequest(ctx, true, func(attemptCtx context.Context, l *link) error {
 		callMetadata, _ := metadata.FromOutgoingContext(attemptCtx)
 		stream, err = l.NewStream(metadata.NewOutgoingContext(ctx, callMetadata), description, method)
@@ -131,7 +134,7 @@ func (c *connection) sendRequest(ctx context.Context, isRepeatable bool, send se
 func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send sendFunc) error {
 	ctx, cancel := joinContexts(ctx, c.ctx)
 	defer cancel(nil)
-	boundCluster := getBoundCluster(ctx)
+	boundCluster := c.getBoundCluster(ctx)
 	var lastErr error
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		l := c.selector.current.Load()

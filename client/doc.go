@@ -85,6 +85,9 @@
 // Reads and the commands of locks are sent again. A delayed copy has no effect, so a Lock call that returned an error
 // cannot take the lock later.
 //
+// GetStream is sent again until its first response has arrived. Proclaim is sent again only if the key's history shows
+// that it was not applied.
+//
 // A Put, Delete, Txn, Commit or Add that goes to a replica has a number, under which the cluster executes it once. It
 // is sent again until its outcome is known or its context ends. Each concurrent write needs a write session, which costs
 // one commit and ends after 10 idle minutes. A write has no number if it goes to a proxy, before cluster version 5 and

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/api/coordinationpb"
@@ -38,12 +42,20 @@ func (l *Lock) Proclaim(ctx context.Context, value string) error {
 	}
 }
 
+// sendProclamation repeats an unanswered command only if the key's history lacks it. Otherwise the repetition could
+// replace a later value.
 func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) error {
-	if l.client.proclaimSlots.Acquire(ctx, 1) != nil {
+	c := l.client
+	if c.proclaimSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	defer l.client.proclaimSlots.Release(1)
-	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+	defer c.proclaimSlots.Release(1)
+	ctx = s.cluster.bindContext(ctx)
+	before, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(l.Key), CountOnly: true})
+	if err != nil {
+		return err
+	}
+	send := func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
 			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
 		})
@@ -51,7 +63,27 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 			l.fenceRevision.Store(response.Header.GetRevision())
 		}
 		return err
-	})
+	}
+	hasValue := func(stored *mvccpb.KeyValue) bool {
+		return stored.CreateRevision == l.Token && string(stored.Value) == value
+	}
+	for delay := time.Duration(0); ; delay = repeatDelay {
+		unansweredErr := s.sendInEpoch(ctx, send)
+		if !errors.Is(unansweredErr, ErrOutcomeUnknown) || !isTransient(unansweredErr) {
+			return unansweredErr
+		}
+		sleepUnlessDone(ctx, delay)
+		isApplied := false
+		if err = s.raiseEpoch(ctx); err == nil {
+			isApplied, err = c.findVersion(ctx, []byte(l.Key), before.Header.Revision, hasValue)
+		}
+		if err != nil {
+			return newOutcomeError(cmp.Or(ctx.Err(), unansweredErr), err)
+		}
+		if isApplied {
+			return nil
+		}
+	}
 }
 
 // recordRejection follows a command that did not find the lock on the lease of s. It returns nil if GetLease moved it.

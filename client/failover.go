@@ -81,7 +81,7 @@ func startSelector(ctx context.Context, addresses []string, buildCredentials fun
 	}
 	unconnected := &link{}
 	unconnected.isBroken.Store(true)
-	s.publishLink(unconnected, newCluster(ctx))
+	s.publishLink(unconnected, newCluster(ctx, s))
 	s.searchDelay.Store(int64(minSearchDelay))
 	go s.runSearches(ctx)
 	return s
@@ -171,7 +171,7 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 	if id := next.identity.Load().Header.ClusterID; !nextCluster.acceptID(id) {
 		// The locks of the former cluster end before any request can reach the new one.
 		previous.cluster.cancel(ErrClusterChanged)
-		nextCluster = newCluster(ctx)
+		nextCluster = newCluster(ctx, s)
 		nextCluster.acceptID(id)
 	}
 	s.publishLink(next, nextCluster)

@@ -150,7 +150,7 @@ func (c *Client) buildFences(
 	ctx context.Context, locks []*Lock, others []Fence,
 ) (fences []*coordinationpb.Fence, checks []fenceCheck, err error) {
 	for _, l := range locks {
-		if l.sharedSession.cluster.id.Load() != getBoundCluster(ctx).id.Load() {
+		if l.sharedSession.cluster.id.Load() != c.connection.getBoundCluster(ctx).id.Load() {
 			return nil, nil, fmt.Errorf("%w: %q belongs to another cluster", ErrFenceFailed, l.Name)
 		}
 		if l.isTransferred.Load() {

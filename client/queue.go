@@ -81,7 +81,7 @@ func (q *Queue) SubmitFenced(ctx context.Context, locks []*Lock, items ...Item) 
 			}
 			return submissions, nil
 		}
-		isRevisionInvalid := hasStatus(err, rpctypes.ErrGRPCCompacted) || canFollowCluster(ctx, err)
+		isRevisionInvalid := hasStatus(err, rpctypes.ErrGRPCCompacted) || q.client.connection.canFollowCluster(ctx, err)
 		if !isRevisionInvalid || errors.Is(err, ErrOutcomeUnknown) {
 			return nil, fmt.Errorf("submit to queue %q: %w", q.name, convertFailure(err))
 		}
@@ -94,7 +94,7 @@ func (q *Queue) sendSubmission(
 ) (response *coordinationpb.SubmitResponse, err error) {
 	c := q.client
 	ctx = c.BindToCluster(ctx)
-	revision := getBoundCluster(ctx).highestRevision.Load()
+	revision := c.connection.getBoundCluster(ctx).highestRevision.Load()
 	if needsCurrentRevision || revision == 0 {
 		read, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(q.name + "/"), CountOnly: true})
 		if err != nil {

@@ -62,6 +62,29 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 	return handlerErr
 }
 
+// findVersion reports whether a change of key between sinceRevision and this call has left a state for which isMatch
+// is true. ctx must be bound to the cluster of sinceRevision.
+func (c *Client) findVersion(
+	ctx context.Context, key []byte, sinceRevision int64, isMatch func(*mvccpb.KeyValue) bool,
+) (isFound bool, err error) {
+	current, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: key})
+	if err != nil || current.Header.Revision == sinceRevision {
+		return false, err
+	}
+	for _, stored := range current.Kvs {
+		if isChanged := stored.ModRevision > sinceRevision; !isChanged || isMatch(stored) {
+			return isChanged, nil
+		}
+	}
+	w := &watcher{key: key, revision: sinceRevision}
+	w.handleEvents = func(events []*mvccpb.Event) (isDone bool) {
+		isFound = slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return isMatch(event.Kv) })
+		return isFound || w.revision >= current.Header.Revision
+	}
+	err = c.connection.runWatcher(ctx, w)
+	return isFound, err
+}
+
 func addWatchMetadata(ctx context.Context) context.Context {
 	// Without this, a stream stays open on a replica that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
