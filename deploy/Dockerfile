@@ -14,7 +14,7 @@ COPY --from=build --chown=65532:65532 /data /var/lib/quorate
 # `quorate undo` keeps its plan there.
 COPY --from=build --chown=65532:65532 /temporary /tmp
 USER 65532:65532
-ENV QUORATE_DATA_DIR=/var/lib/quorate
+ENV QUORATE_DATA_DIR=/var/lib/quorate QUORATE_STATE_DIR=/var/lib/quorate
 VOLUME /var/lib/quorate
 EXPOSE 2379 2380
 # A container's own /dev/shm is lost at each restart, and the witness with it.

@@ -27,13 +27,14 @@ spec:
       initContainers:
         - name: set-owner
           image: busybox:1.37
-          command: [chown, "65532:65532", /run/quorate]
+          command: [chown, "65532:65532", /run/quorate, /var/lib/quorate]
           securityContext:
             runAsUser: 0
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL], add: [CHOWN]}
           volumeMounts:
             - {name: socket, mountPath: /run/quorate}
+            - {name: state, mountPath: /var/lib/quorate}
       containers:
         - name: proxy
           image: quorate
@@ -47,6 +48,7 @@ spec:
           args:
             - proxy
             - --listen=unix:/run/quorate/socket
+            - --state-dir=/var/lib/quorate
             - --replace
             - --linger=24h
             - --socket-mode=660
@@ -73,10 +75,14 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: socket, mountPath: /run/quorate}
+            - {name: state, mountPath: /var/lib/quorate}
             - {name: certificates, mountPath: /run/certificates, readOnly: true}
       volumes:
         - name: socket
           hostPath: {path: /run/quorate, type: DirectoryOrCreate}
+        # The proxy saves its cluster there, and refuses any other after a rollout or a reboot.
+        - name: state
+          hostPath: {path: /var/lib/quorate-host-proxy, type: DirectoryOrCreate}
         # Each node has only its own key. Every node could read all keys of a Secret.
         - name: certificates
           hostPath: {path: /etc/quorate-host, type: Directory}

@@ -66,6 +66,7 @@ spec:
             - proxy
             - --listen=:2379
             - --listen-health=:2381
+            - --state-dir=/var/lib/quorate
             - --cores=2
             - --cert-file=/run/certificates/rack-server.crt
             - --key-file=/run/certificates/rack-server.key
@@ -92,7 +93,12 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
+            - {name: state, mountPath: /var/lib/quorate}
             - {name: certificates, mountPath: /run/certificates, readOnly: true}
       volumes:
+        # The saved cluster outlasts a restart of the container. A new pod accepts the one that answers, unless you add
+        # --cluster-id, but the host proxies behind it do not.
+        - name: state
+          emptyDir: {}
         - name: certificates
           secret: {secretName: quorate-rack-proxy}

@@ -85,7 +85,9 @@ func newProxyCommand() *cobra.Command {
 			return err
 		})
 	flags.Var((*clusterIDFlag)(&config.ClusterID), "cluster-id",
-		"serve only this cluster, or one that was restored from it (default: the first that answers)")
+		"serve only this cluster, or one that was restored from it (default: the saved one, or else the first that answers)")
+	flags.StringVar(&config.StateDirectory, "state-dir", "",
+		"durable `directory` in which the proxy saves its cluster (default "+proxy.DefaultStateDirectory+")")
 	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")
 	// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.
 	defaultCoreCount := 1

@@ -110,8 +110,9 @@ func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Rou
 			l.setClockOffset(router.ClockOffset)
 		}
 	}
+	p.memory.recordRouter(router)
 	if router.Status != nil {
-		p.recordStatus(router.Status)
+		p.recordStatus(flushQueue, router.Status)
 	}
 	if now := flushQueue.GetPollTime(); !p.isAvailable() && now-p.failureTime >= failureInterval {
 		p.failureTime = now
@@ -119,10 +120,13 @@ func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Rou
 	}
 }
 
-func (p *Proxy) recordStatus(latest *batchrpc.Status) {
+func (p *Proxy) recordStatus(flushQueue *rpc.FlushQueue, latest *batchrpc.Status) {
 	previous := p.status.Swap(latest)
 	p.history.selectCluster(latest.Header.ClusterID)
 	p.history.recordHeader(&latest.Header)
+	if latest.Header.ClusterID != previous.Header.ClusterID {
+		p.endStreamsOfOtherClusters(flushQueue)
+	}
 	if !slices.Equal(latest.MemberAddresses, previous.MemberAddresses) {
 		p.resolutionRequests.NotifyWaiter()
 	}

@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -65,7 +63,7 @@ func (c *forwardedCall) AwaitsOutcome() bool {
 
 // CheckCluster implements batchrpc.WriteHandler.
 func (c *forwardedCall) CheckCluster(clusterID uint64) error {
-	return outcome.CheckClusterID(c.client.GetMetadata(outcome.ClusterIDMetadataKey), cmp.Or(clusterID, c.proxy.status.Load().Header.ClusterID))
+	return c.proxy.checkCluster(c.client, clusterID)
 }
 
 // CheckAfterTakeover implements batchrpc.WriteHandler. The waiting Lock and Campaign calls must still write and withdraw their keys.
@@ -80,6 +78,10 @@ func (c *forwardedCall) CheckAfterTakeover() error {
 func (c *forwardedCall) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	if response.Form != batchrpc.FormRetry {
 		c.responseBytes = len(response.Body)
+	}
+	if err := c.checkResponseCluster(response); err != nil {
+		c.failCall(flushQueue, err)
+		return
 	}
 	wasDependent := c.dependency.SessionID != 0
 	c.dependency = wire.WriteNumber{}

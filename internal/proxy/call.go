@@ -145,6 +145,8 @@ func (c *forwardedCall) classifyRequest() error {
 // admitCall starts the call, or queues it for credit. Nothing has been numbered or sent yet, so a refusal is definite.
 func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 	switch {
+	case c.method == renewMethod && c.proxy.history.current.Load() == nil:
+		c.startFirstRenewal(flushQueue)
 	case c.method == renewMethod:
 		// A keepalive stream limits its renewals itself, by flow control.
 		c.startAttempt(flushQueue)

@@ -1,6 +1,7 @@
 // Package proxy is the tier between workers and replicas, on each host or in each rack. It serves the whole API.
 // It sends requests upstream in batches, numbers writes so that a failover repeats none, fans each upstream watch
-// out to all watchers of its range, and leaves a failed upstream. It keeps no durable state and never answers a read itself.
+// out to all watchers of its range, and leaves a failed upstream. It stores only the identity of its cluster, and never
+// answers a read itself.
 //
 // It follows these rules, which docs/proxy.md summarizes.
 //
@@ -134,16 +135,19 @@
 // # Another cluster
 //
 // A proxy belongs to the cluster of --cluster-id, or else to the first that answers. It changes only to one that was
-// restored from its own, and only if most of --endpoints lead to the new one, its own does not answer, and the new one
-// has more of the known addresses than still accept connections for its own. Half of --endpoints suffice if they are
-// proxies that have made the same change while running. A waiting write that names its cluster, as those of Quorate's
-// packages do, is then refused.
+// restored from its own, and only if most of --endpoints or most of the last known members lead to the new one, its own
+// does not answer, and the new one has more of the known addresses than still accept connections for its own. Half of
+// --endpoints suffice if they are proxies that have made the same change. One such proxy suffices for a proxy that has
+// never used the cluster of its --cluster-id. A waiting call or an open stream that names another cluster, as those of
+// Quorate's packages then do, is refused.
 //
 // It refuses any other cluster, and its own after a rollback. Its calls then fail with Unavailable, and their text and
 // its log give the reason. That protects etcd's clients too, which check nothing themselves.
 //
-// A proxy keeps no state, so a restart or --replace makes it accept the cluster that answers. Set --cluster-id to
-// prevent that; the value stays valid across restores. Host proxies and packages behind it still make their own checks.
+// Before it uses a cluster, a proxy saves its ID in --state-dir, in a file that is named after the listener's address.
+// The next process starts from there, or from the ID that --replace passes to it. It also tries the saved members, unless
+// --endpoints has changed. A new value of --cluster-id replaces the saved cluster, and an unchanged one does not. If the
+// default directory is not writable, the file is beside the session file, and lasts until a reboot.
 //
 // # Failures
 //

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 
 	"quorate/api/coordinationpb"
@@ -18,13 +19,15 @@ type seenHistory struct {
 
 type clusterRevision struct {
 	clusterID uint64
-	revision  atomic.Int64
+	// formattedID is clusterID as the value of outcome.ClusterIDMetadataKey.
+	formattedID string
+	revision    atomic.Int64
 }
 
 // selectCluster starts anew if clusterID is not the current one. Only the routing calls it.
 func (h *seenHistory) selectCluster(clusterID uint64) {
 	if current := h.current.Load(); current == nil || current.clusterID != clusterID {
-		h.current.Store(&clusterRevision{clusterID: clusterID})
+		h.current.Store(&clusterRevision{clusterID: clusterID, formattedID: strconv.FormatUint(clusterID, 16)})
 	}
 }
 

@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -22,6 +23,7 @@ import (
 // A proxy passes its listeners to its successor on a control socket. The listeners never close, so no connection is refused.
 //
 //  1. The predecessor sends handoverVersion with the descriptors of the client, control and optional health listeners, and goes on serving.
+//     Its clusterIDs follow in the same message. Release 0.5 sends none, and takes them for bytes of step 3.
 //  2. Once it is ready, the successor sends 1 if it uses that health listener, and otherwise 0.
 //  3. The predecessor stops accepting, lets its writes settle, and closes the connection. The successor then starts its reads and writes.
 //     Each byte before that extends its wait. It accepts connections after maxAcceptDelay at the latest.
@@ -39,6 +41,8 @@ type listenerSet struct {
 	// predecessor is nil unless the listeners belong to a proxy that is being replaced.
 	predecessor       net.Conn
 	isHealthInherited bool
+	// inheritedIDs are those of the predecessor, or zero.
+	inheritedIDs clusterIDs
 	// handoverDone is closed after step 3.
 	handoverDone chan struct{}
 }
@@ -142,14 +146,19 @@ func (l *listenerSet) receiveListeners(controlPath string) (err error) {
 	}
 	defer l.limitWait()()
 	targets := []*net.Listener{&l.client, &l.control, &l.health}
-	version, ancillary := make([]byte, 1), make([]byte, unix.CmsgLen(4*len(targets)))
-	_, ancillaryBytes, _, _, err := conn.ReadMsgUnix(version, ancillary)
+	message, ancillary := make([]byte, 1+binary.Size(l.inheritedIDs)), make([]byte, unix.CmsgLen(4*len(targets)))
+	messageBytes, ancillaryBytes, _, _, err := conn.ReadMsgUnix(message, ancillary)
 	messages, parseErr := unix.ParseSocketControlMessage(ancillary[:max(ancillaryBytes, 0)])
 	if err := cmp.Or(err, parseErr); err != nil {
 		return err
 	}
-	if version[0] != handoverVersion || len(messages) != 1 {
-		return fmt.Errorf("its handover has version %d and %d control messages, expected %d and 1", version[0], len(messages), handoverVersion)
+	if message[0] != handoverVersion || len(messages) != 1 {
+		return fmt.Errorf("its handover has version %d and %d control messages, expected %d and 1", message[0], len(messages), handoverVersion)
+	}
+	if messageBytes == len(message) {
+		if _, err := binary.Decode(message[1:], binary.LittleEndian, &l.inheritedIDs); err != nil {
+			return err
+		}
 	}
 	descriptors, err := unix.ParseUnixRights(&messages[0])
 	for index := 0; index < len(descriptors) && err == nil; index++ {
@@ -213,7 +222,7 @@ func (l *listenerSet) waitForSuccessor(config *Config, successorCount *atomic.In
 		}
 		if err == nil {
 			successorCount.Add(1)
-			if err = l.offerListeners(conn.(*net.UnixConn)); err == nil {
+			if err = l.offerListeners(conn.(*net.UnixConn), config.memory.current.Load().clusterIDs); err == nil {
 				return conn
 			}
 			successorCount.Add(-1)
@@ -225,7 +234,7 @@ func (l *listenerSet) waitForSuccessor(config *Config, successorCount *atomic.In
 	return nil
 }
 
-func (l *listenerSet) offerListeners(conn *net.UnixConn) error {
+func (l *listenerSet) offerListeners(conn *net.UnixConn, ids clusterIDs) error {
 	if err := checkPeerUser(conn); err != nil {
 		return err
 	}
@@ -242,11 +251,14 @@ func (l *listenerSet) offerListeners(conn *net.UnixConn) error {
 			descriptors = append(descriptors, descriptor)
 		}
 	}
-	message := []byte{handoverVersion}
+	message, err := binary.Append([]byte{handoverVersion}, binary.LittleEndian, ids)
+	if err != nil {
+		return err
+	}
 	if _, _, err := conn.WriteMsgUnix(message, unix.UnixRights(descriptors...), nil); err != nil {
 		return err
 	}
-	if _, err := conn.Read(message); err != nil {
+	if _, err := conn.Read(message[:1]); err != nil {
 		return err
 	}
 	if closeListeners(l.client, l.control); message[0] == 1 {

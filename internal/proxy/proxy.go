@@ -38,7 +38,8 @@ type Options struct {
 	Endpoints []string
 	// StandbyEndpoints lists those of a second site, to whose promoted standby the proxy moves.
 	StandbyEndpoints []string
-	// ClusterID restricts the proxy to that cluster and those restored from it. The default is the first that answers.
+	// ClusterID restricts the proxy to that cluster and those restored from it. The default is the
+	// cluster of its former process, or else the first that answers.
 	ClusterID uint64
 	// SocketName and AddressName are those of wire.Registration. Serve sets them.
 	SocketName, AddressName [16]byte
@@ -68,6 +69,9 @@ type Options struct {
 	// StallTimeout and ProgressInterval are those of watch.Options.
 	StallTimeout, ProgressInterval time.Duration
 	Logger                         *slog.Logger
+
+	// memory is set by Serve. The default has no file.
+	memory *clusterMemory
 }
 
 // Proxy forwards the calls of a Router to a cluster.
@@ -77,6 +81,7 @@ type Proxy struct {
 	// id is batchrpc.Status.ProxyID.
 	id                 int64
 	routing            *routing
+	memory             *clusterMemory
 	order              callOrder
 	changes            changeQueue
 	resolver           resolver
@@ -130,6 +135,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
 	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
+	p.memory = cmp.Or(options.memory, newClusterMemory(&options, savedState{}))
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.smallCalls = newStreamSlots(maxSmallCalls, maxSmallCallsPerWorker)
 	p.staleReads.proxy = p
@@ -182,6 +188,8 @@ func (p *Proxy) Run(ctx context.Context) {
 	if p.identity != nil {
 		waitGroup.Go(func() { p.identity.maintainToken(ctx) })
 	}
+	// A write to a stalled disk must not delay the exit.
+	go p.memory.maintainFile(ctx, &p.successorCount)
 	p.maintainEndpoints(ctx)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/proxy/route"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
 
@@ -71,14 +70,12 @@ func (p *Proxy) maintainEndpoints(ctx context.Context) {
 		for index := range endpoints {
 			endpoints[index].IsStandbySite = !slices.Contains(p.options.Endpoints, endpoints[index].Name)
 		}
-		if status := p.status.Load(); status.Tier == batchrpc.ReplicaTier {
-			for _, member := range p.resolver.resolveNames(ctx, status.MemberAddresses, connectTimeout) {
-				index := slices.IndexFunc(endpoints, func(known route.Endpoint) bool { return known.Address == member.Address })
-				if member.IsDiscovered = true; index < 0 {
-					index, endpoints = len(endpoints), append(endpoints, member)
-				}
-				endpoints[index].MemberAddress = member.Name
+		for _, member := range p.resolver.resolveNames(ctx, p.memory.current.Load().MemberAddresses, connectTimeout) {
+			index := slices.IndexFunc(endpoints, func(known route.Endpoint) bool { return known.Address == member.Address })
+			if member.IsDiscovered = true; index < 0 {
+				index, endpoints = len(endpoints), append(endpoints, member)
 			}
+			endpoints[index].MemberAddress = member.Name
 		}
 		p.staleReads.setEndpoints(slices.DeleteFunc(slices.Clone(endpoints), func(endpoint route.Endpoint) bool {
 			return endpoint.IsStandbySite && endpoint.MemberAddress == ""

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -38,9 +39,11 @@ type routing struct {
 
 func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration, seed uint64) *routing {
 	r := &routing{proxy: p, executor: executor, linksByUpstream: map[*route.Upstream]*upstreamLinks{}}
+	saved := p.memory.current.Load()
 	r.router = route.New(now, r, route.Options{
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
-		Random: rand.New(rand.NewPCG(seed, 0)), ClusterID: p.options.ClusterID,
+		Random: rand.New(rand.NewPCG(seed, 0)), ClusterID: cmp.Or(saved.ClusterID, p.options.ClusterID),
+		FormerClusterID: saved.FormerClusterID, HasUsedCluster: saved.ClusterID != 0,
 	})
 	r.startConnection = func(
 		target route.Endpoint, isNeeded statusFilter, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error),

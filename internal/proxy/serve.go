@@ -40,6 +40,8 @@ type Config struct {
 	Security     listener.Security
 	AllowedHosts []string
 	EnablePprof  bool
+	// StateDirectory holds the file that names the proxy's cluster. The default is DefaultStateDirectory.
+	StateDirectory string
 	// ReplacesProxy takes over from the proxy that has the address Listen, if there is one.
 	ReplacesProxy bool
 	// LingerDuration, if positive, keeps a replaced proxy running until ctx ends, and for up to that long afterwards.
@@ -55,6 +57,9 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("client TLS: %w", err)
 	}
+	if err := config.createStateDirectory(); err != nil {
+		return err
+	}
 	listeners, err := openListeners(&config)
 	defer listeners.closeAll()
 	if err != nil {
@@ -66,6 +71,9 @@ func Serve(ctx context.Context, config Config) error {
 		getHealthServer()
 	}
 	if err = config.deriveNames(listeners.client.Addr()); err != nil {
+		return err
+	}
+	if config.memory, err = loadClusterMemory(&config, listeners.client.Addr(), listeners.inheritedIDs); err != nil {
 		return err
 	}
 	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {

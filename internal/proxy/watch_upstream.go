@@ -50,7 +50,7 @@ func (u watchUpstream) CheckAvailability(info rpc.CallInfo) error {
 	if err != nil {
 		err = watch.OutageError{Cause: err}
 	}
-	return cmp.Or(u.proxy.identity.checkStream(info), err)
+	return cmp.Or(u.proxy.checkCluster(info, 0), u.proxy.identity.checkStream(info), err)
 }
 
 func (p *Proxy) registerWatches(router *rpc.Router) {

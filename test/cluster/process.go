@@ -21,6 +21,7 @@ import (
 
 	"quorate/internal/cli"
 	"quorate/internal/launcher"
+	"quorate/internal/testutil"
 )
 
 const (
@@ -90,6 +91,8 @@ type Process struct {
 
 	t       testing.TB
 	logPath string
+	// stateDirectory is that of a proxy. Tests reuse addresses for unrelated clusters, so they must not share one.
+	stateDirectory string
 
 	// latest is nil before the first Start.
 	latest atomic.Pointer[launcher.Process]
@@ -99,6 +102,7 @@ type Process struct {
 // a panic or a data race in its log fails the test.
 func NewProcess(t testing.TB, name string, arguments ...string) *Process {
 	p := &Process{Name: name, Arguments: arguments, t: t, logPath: t.TempDir() + "/" + name + ".log"}
+	p.stateDirectory = testutil.MakeMemoryDirectory(t)
 	t.Cleanup(func() {
 		p.Kill()
 		log := p.ReadLog()
@@ -118,7 +122,7 @@ func (p *Process) Start() {
 		p.t.Fatalf("%s is already running", p.Name)
 	}
 	command := BuildCommand(context.Background(), p.CommandPrefix, p.Arguments...)
-	command.Env = append(command.Env, p.Environment...)
+	command.Env = slices.Concat(command.Env, []string{"QUORATE_STATE_DIR=" + p.stateDirectory}, p.Environment)
 	process, err := launcher.StartProcess(p.Name, command, p.logPath)
 	if err != nil {
 		p.t.Fatal(err)

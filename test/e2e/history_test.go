@@ -235,8 +235,9 @@ func TestUnrelatedClusterIsFollowedOnlyOnRequest(t *testing.T) {
 		proxy.WaitForLog(fmt.Sprintf("restart this proxy with --cluster-id %x", p.GetID()))
 		requireError(t, sendPut(ctx, proxy.NewClient(), "key", 0), "expected "+formerID)
 	}
-	// The restarted rack proxy belongs to the new cluster. The host proxy and the clients do not.
+	// The rack proxy is told to use the new cluster. The host proxy and the clients are not.
 	p.rack.Stop()
+	p.rack.Arguments = append(p.rack.Arguments, "--cluster-id", fmt.Sprintf("%x", p.GetID()))
 	p.rack.Start()
 	p.rack.WaitUntilReady()
 	p.host.WaitForLog("expected " + formerID + " or one that was restored from it")

@@ -111,6 +111,8 @@ func (w *Workspace) startProcess(server Server) (process *launcher.Process, err 
 	}
 	command := launcher.BindToParent(exec.Command(path, server.CommandLine[1:]...))
 	command.SysProcAttr.Credential = w.credential
+	// Each run has a new cluster, so a proxy must not find the one of an earlier run.
+	command.Env = append(os.Environ(), "QUORATE_STATE_DIR="+filepath.Join(w.Directory, "proxy-state"))
 	err = server.Cores.RunWithAffinity(func() (err error) {
 		process, err = launcher.StartProcess(server.Name, command, server.LogPath)
 		return err

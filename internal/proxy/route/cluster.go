@@ -47,8 +47,8 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 	case r.isAtOtherSite(u.endpointState) && r.isSiteLost():
 	case r.isAtOtherSite(u.endpointState) || !r.isClusterReplaced(status):
 		r.recordForeignCluster(u.endpointState)
-		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run",
-			u.clusterID, r.ClusterID)
+		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run; "+
+			"if that has ended for good, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
 	}
 	r.moveToSite(u.endpointState)
 	r.removeOtherUpstreams(u)

@@ -120,3 +120,47 @@ func TestRollbackIsFinalUntilRestore(t *testing.T) {
 		t.Fatalf("the proxy has cluster %d and the active upstream %v, expected one of cluster 2", p.ClusterID, p.Active)
 	}
 }
+
+// Spares at the addresses 3 and 4 have replaced the members at 0 and 1.
+func TestRestoreOnDiscoveredMembersIsFollowed(t *testing.T) {
+	for restoredCount, expectedID := range map[int]uint64{1: 1, 3: 2} {
+		w := newWorld(t, 5, 1, "")
+		p := w.proxies[0]
+		for index, e := range p.endpoints {
+			e.IsDiscovered = index >= 3
+			if index >= 2 {
+				e.MemberAddress = e.Address
+			}
+			w.servers[index].status = batchrpc.Status{}
+		}
+		for _, s := range w.servers[2 : 2+restoredCount] {
+			s.status = batchrpc.Status{Tier: batchrpc.ReplicaTier, AncestorIDs: []uint64{1}}
+			s.status.Header.ClusterID = 2
+		}
+		w.runFor(time.Minute)
+		if p.ClusterID != expectedID {
+			t.Errorf("after a restore on %d of 3 members, the proxy has cluster %d, expected %d", restoredCount, p.ClusterID, expectedID)
+		}
+	}
+}
+
+func TestOnlyHostThatNeverUsedItsClusterFollowsRackBesideFrozenOne(t *testing.T) {
+	for hasUsedCluster, expectedID := range map[bool]uint64{false: 2, true: 1} {
+		w := newWorld(t, 2, 0, "")
+		rack := &w.servers[0].status
+		*rack = batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}, FormerClusterID: 1}
+		rack.Header.ClusterID = 2
+		// Its probes fail, but it accepts connections.
+		w.servers[1].isDead = true
+		p := &simulatedProxy{world: w}
+		p.Router = New(w.now, p, Options{
+			ClusterID: 1, HasUsedCluster: hasUsedCluster, RebalanceInterval: time.Second, ReadStreamCount: 1, Random: w.random,
+		})
+		p.SetEndpoints([]Endpoint{{Name: "0", Address: "0"}, {Name: "1", Address: "1"}})
+		w.proxies = append(w.proxies, p)
+		w.runFor(time.Minute)
+		if p.ClusterID != expectedID {
+			t.Errorf("with HasUsedCluster %t, the host has cluster %d, expected %d", hasUsedCluster, p.ClusterID, expectedID)
+		}
+	}
+}

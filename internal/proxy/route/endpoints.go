@@ -93,26 +93,46 @@ func (r *Router) selectEndpoint(isEligible func(*endpointState) bool) *endpointS
 	return nil
 }
 
-// isClusterReplaced tells a restore, which takes over the configured endpoints while the known cluster
-// is gone, from a restored copy at a few of their addresses. Moving to that one would give locks two holders.
+// replacementCount counts the endpoints of one kind, and those of them that lead to a restored cluster.
+type replacementCount struct{ totalCount, replacedCount int }
+
+func (c *replacementCount) addEndpoint(isReplaced bool) {
+	c.totalCount++
+	if isReplaced {
+		c.replacedCount++
+	}
+}
+
+func (c *replacementCount) hasMajority() bool { return 2*c.replacedCount > c.totalCount }
+
+// isClusterReplaced tells a restore, which takes over the configured endpoints or the members' addresses while the known
+// cluster is gone, from a restored copy at a few of those addresses. Moving to that one would give locks two holders.
 func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
-	configuredCount, replacedCount := 0, 0
+	hasUpstreamMoved := status.FormerClusterID == r.ClusterID
+	if hasUpstreamMoved && r.Status == nil && !r.options.HasUsedCluster && r.Outage >= replacementOutage {
+		// This proxy knows the cluster only from its options, and the upstream has left that by the rules below.
+		return true
+	}
+	// Spares replace members, so the configured addresses may be out of date.
+	var configured, members, known replacementCount
 	// A replica without a quorum, or a frozen one, cannot name its cluster, but it still accepts connections.
-	successorCount, survivorCount := 0, 0
+	survivorCount := 0
 	for e := range r.listSiteEndpoints {
-		if e.clusterID == status.Header.ClusterID {
-			successorCount++
-		} else if !e.isGone {
+		isReplaced := e.clusterID == status.Header.ClusterID
+		known.addEndpoint(isReplaced)
+		if !isReplaced && !e.isGone {
 			survivorCount++
 		}
-		if e.IsDiscovered {
-			continue
+		if !e.IsDiscovered {
+			configured.addEndpoint(isReplaced)
 		}
-		if configuredCount++; e.clusterID == status.Header.ClusterID {
-			replacedCount++
+		if e.MemberAddress != "" {
+			members.addEndpoint(isReplaced)
 		}
 	}
 	// One of two suffices if it is a proxy that has left the same cluster by this rule.
-	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.FormerClusterID == r.ClusterID)
-	return hasMajority && successorCount > survivorCount && (successorCount == r.countSiteEndpoints() || r.Outage >= replacementOutage)
+	hasMajority := configured.hasMajority() || members.hasMajority() ||
+		(hasUpstreamMoved && 2*configured.replacedCount == configured.totalCount)
+	return hasMajority && known.replacedCount > survivorCount &&
+		(known.replacedCount == known.totalCount || r.Outage >= replacementOutage)
 }

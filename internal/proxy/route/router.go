@@ -37,8 +37,10 @@ type Network interface {
 
 // Options configures a Router.
 type Options struct {
-	// ClusterID is the initial Router.ClusterID.
-	ClusterID uint64
+	// ClusterID and FormerClusterID are the initial ones of the Router.
+	ClusterID, FormerClusterID uint64
+	// HasUsedCluster means that a former process has served clients from the cluster ClusterID.
+	HasUsedCluster bool
 	// Zone is preferred for reads, unless it is empty.
 	Zone string
 	// RebalanceInterval is the mean time between comparisons of the active upstream's load with that of another.
@@ -111,7 +113,7 @@ type Router struct {
 // New returns a Router without endpoints.
 func New(now time.Duration, network Network, options Options) *Router {
 	return &Router{
-		ClusterID: options.ClusterID, options: options, network: network,
+		ClusterID: options.ClusterID, FormerClusterID: options.FormerClusterID, options: options, network: network,
 		now: now, stepTime: now, rebalancer: rebalancer{rateTime: now},
 	}
 }
