@@ -137,8 +137,8 @@
 // A proxy belongs to the cluster of --cluster-id, or else to the first that answers. It changes only to one that was
 // restored from its own, and only if most of --endpoints or most of the last known members lead to the new one, its own
 // does not answer, and the new one has more of the known addresses than still accept connections for its own. Half of
-// --endpoints suffice if they are proxies that have made the same change. One such proxy suffices for a proxy that has
-// never used the cluster of its --cluster-id. A waiting call or an open stream that names another cluster, as those of
+// --endpoints suffice if they are proxies that have made the same change. One such proxy suffices for a process that has
+// not reached its own cluster in 2 s since its start. A waiting call or an open stream that names another cluster, as those of
 // Quorate's packages then do, is refused.
 //
 // It refuses any other cluster, and its own after a rollback. Its calls then fail with Unavailable, and their text and

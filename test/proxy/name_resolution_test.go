@@ -56,7 +56,7 @@ func TestFailoverBetweenAddressesOfOneName(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	racks := []*cluster.Endpoint{c.StartProxy(), c.StartProxy()}
 	isNameServerFailing := startNameServer(t, racks[0].Host, racks[1].Host)
-	config := proxy.Config{Listen: "unix:" + filepath.Join(t.TempDir(), "socket")}
+	config := proxy.Config{Listen: "unix:" + filepath.Join(t.TempDir(), "socket"), StateDirectory: t.TempDir()}
 	config.Endpoints, config.Logger = []string{fmt.Sprint("racks.test:", cluster.ClientPort)}, slog.New(slog.DiscardHandler)
 	exit := make(chan error)
 	go func() { exit <- proxy.Serve(t.Context(), config) }()

@@ -144,23 +144,21 @@ func TestRestoreOnDiscoveredMembersIsFollowed(t *testing.T) {
 	}
 }
 
-func TestOnlyHostThatNeverUsedItsClusterFollowsRackBesideFrozenOne(t *testing.T) {
-	for hasUsedCluster, expectedID := range map[bool]uint64{false: 2, true: 1} {
+func TestStartingHostFollowsRackBesideFrozenOneOnlyIfThatRackHasMoved(t *testing.T) {
+	for formerID, expectedID := range map[uint64]uint64{1: 2, 0: 1} {
 		w := newWorld(t, 2, 0, "")
 		rack := &w.servers[0].status
-		*rack = batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}, FormerClusterID: 1}
+		*rack = batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}, FormerClusterID: formerID}
 		rack.Header.ClusterID = 2
 		// Its probes fail, but it accepts connections.
 		w.servers[1].isDead = true
 		p := &simulatedProxy{world: w}
-		p.Router = New(w.now, p, Options{
-			ClusterID: 1, HasUsedCluster: hasUsedCluster, RebalanceInterval: time.Second, ReadStreamCount: 1, Random: w.random,
-		})
+		p.Router = New(w.now, p, Options{ClusterID: 1, RebalanceInterval: time.Second, ReadStreamCount: 1, Random: w.random})
 		p.SetEndpoints([]Endpoint{{Name: "0", Address: "0"}, {Name: "1", Address: "1"}})
 		w.proxies = append(w.proxies, p)
 		w.runFor(time.Minute)
 		if p.ClusterID != expectedID {
-			t.Errorf("with HasUsedCluster %t, the host has cluster %d, expected %d", hasUsedCluster, p.ClusterID, expectedID)
+			t.Errorf("with FormerClusterID %d, the host has cluster %d, expected %d", formerID, p.ClusterID, expectedID)
 		}
 	}
 }

@@ -109,8 +109,8 @@ func (c *replacementCount) hasMajority() bool { return 2*c.replacedCount > c.tot
 // cluster is gone, from a restored copy at a few of those addresses. Moving to that one would give locks two holders.
 func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	hasUpstreamMoved := status.FormerClusterID == r.ClusterID
-	if hasUpstreamMoved && r.Status == nil && !r.options.HasUsedCluster && r.Outage >= replacementOutage {
-		// This proxy knows the cluster only from its options, and the upstream has left that by the rules below.
+	if hasUpstreamMoved && r.Status == nil && r.Outage >= replacementOutage {
+		// This process has never reached the known cluster, and the upstream has left it by the rules below.
 		return true
 	}
 	// Spares replace members, so the configured addresses may be out of date.

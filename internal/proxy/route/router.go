@@ -39,8 +39,6 @@ type Network interface {
 type Options struct {
 	// ClusterID and FormerClusterID are the initial ones of the Router.
 	ClusterID, FormerClusterID uint64
-	// HasUsedCluster means that a former process has served clients from the cluster ClusterID.
-	HasUsedCluster bool
 	// Zone is preferred for reads, unless it is empty.
 	Zone string
 	// RebalanceInterval is the mean time between comparisons of the active upstream's load with that of another.
