@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -96,6 +97,9 @@ type Client struct {
 	waiterProbes rate.Sometimes
 	// proclaimSlots has a unit for each Proclaim in progress. A call that Proclaim keeps delaying takes all of them.
 	proclaimSlots *semaphore.Weighted
+
+	// revisionExpiryTime is the readClock time after which a submission reads the current revision.
+	revisionExpiryTime atomic.Int64
 
 	// mutex also guards the mutable state of all sessions and locks, so renewals and deadlines wait for it. It is never
 	// held during a request, or during a method of a caller's context or error: those can call the client.

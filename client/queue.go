@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,6 +13,9 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/service/lock/layout"
 )
+
+// maxRevisionAge is how long the revision of one submission's response serves as the SinceRevision of later ones.
+const maxRevisionAge = time.Second
 
 // ErrNoJob means that a queue has no item that can be claimed at once.
 var ErrNoJob = errors.New("the queue has no unclaimed item")
@@ -95,7 +99,9 @@ func (q *Queue) sendSubmission(
 	c := q.client
 	ctx = c.BindToCluster(ctx)
 	revision := c.connection.getBoundCluster(ctx).highestRevision.Load()
-	if needsCurrentRevision || revision == 0 {
+	// The refusal of a compacted revision would leave an unanswered attempt in doubt.
+	startTime := readClock()
+	if needsCurrentRevision || revision == 0 || startTime > time.Duration(c.revisionExpiryTime.Load()) {
 		read, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(q.name + "/"), CountOnly: true})
 		if err != nil {
 			return nil, err
@@ -110,6 +116,9 @@ func (q *Queue) sendSubmission(
 			return err
 		})
 	})
+	if err == nil {
+		c.revisionExpiryTime.Store(int64(startTime + maxRevisionAge))
+	}
 	return response, err
 }
 

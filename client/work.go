@@ -26,7 +26,8 @@ type Handler func(ctx context.Context, job *Job) error
 // IsWorkerRejection is true, whether a completion or handle has returned it.
 //
 // A job that ctx or Close interrupts, or whose completion gets such a rejection, is released without using an attempt.
-// A job that has finished is completed, for up to 5 s after the end of ctx.
+// A job that has finished is still completed: a call of Complete in handle outlasts the end of ctx by 5 s, unless ctx
+// is that of a lock which has ended.
 func (q *Queue) Work(ctx context.Context, handle Handler) error {
 	return q.runJobs(ctx, func(job *Job) error {
 		jobCtx, cancel := joinWorkContext(ctx, job.Context())
@@ -34,7 +35,7 @@ func (q *Queue) Work(ctx context.Context, handle Handler) error {
 		if err := handle(jobCtx, job); err != nil || job.isCompletionRequested.Load() {
 			return err
 		}
-		return job.completeWithoutOperations(job.Context())
+		return job.completeWithoutOperations()
 	})
 }
 
@@ -47,13 +48,13 @@ func (q *Queue) WorkSuspendable(ctx context.Context, handle Handler) error {
 		}
 		completionCtx, cancel := delayCancellation(ctx, shutdownTimeout, func(error) bool { return true })
 		defer cancel()
-		return job.RunSuspendable(completionCtx, job.completeWithoutOperations)
+		return job.RunSuspendable(completionCtx, func(context.Context) error { return job.completeWithoutOperations() })
 	})
 }
 
 // completeWithoutOperations records any rejection, because none can be the fault of the item.
-func (j *Job) completeWithoutOperations(ctx context.Context) error {
-	err := j.Complete(ctx)
+func (j *Job) completeWithoutOperations() error {
+	err := j.Complete(j.Context())
 	if err != nil && j.Context().Err() == nil && !errors.Is(err, ErrOutcomeUnknown) && isDefinite(err) {
 		j.rejection.Store(&err)
 	}

@@ -127,3 +127,14 @@ def test_lost_completion_fails_after_foreign_release(client: quorate.Client, int
     lose_next_call(interceptors, "Complete", is_executed=False)
     with pytest.raises(quorate.LockLostError):
         job.complete_item(quorate.Put("result", "done"))
+
+
+def test_idle_producer_repeats_lost_submission(
+    deployment: Deployment, client: quorate.Client, interceptors: Interceptors
+) -> None:
+    client.get_key("key")
+    other = deployment.open_client()
+    deployment.run_plain_etcdctl(f"compaction {max(other.put_key('key', '') for _ in range(3))}")
+    lose_next_call(interceptors, "Submit", is_executed=False)
+    client.get_queue("q").submit_items("scene")
+    assert len(client.list_keys("q/items/")) == 1

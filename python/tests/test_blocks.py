@@ -5,9 +5,10 @@ import contextlib
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, Deployment, break_lock, run_async
+from conftest import LONG_TTL, TIMEOUT, Deployment, break_lock, run_async, run_in_loop
 
 import quorate
+from quorate._context import read_clock
 
 
 @pytest.fixture
@@ -98,3 +99,54 @@ def test_close_by_other_thread_is_raised(client: quorate.Client) -> None:
         lock.close()
     with pytest.raises(quorate.ClosedError), client.acquire_lock("job"):
         futures.ThreadPoolExecutor(1).submit(client.close).result()
+
+
+def suspend_lock(client: quorate.Client, lock: quorate.aio.Lock) -> None:
+    """Age the lock's last renewal. Its TTL is so long that no further one follows."""
+
+    async def age_renewal(_: object) -> None:
+        lock._ownership.send_time -= 0.8 * LONG_TTL
+        lock._ownership.check_deadline()
+
+    run_in_loop(client, age_renewal)
+
+
+def resume_lock(client: quorate.Client, lock: quorate.aio.Lock) -> None:
+    async def record_renewal(_: object) -> None:
+        lock._ownership.extend_deadline(read_clock())
+
+    run_in_loop(client, record_renewal)
+
+
+@pytest.mark.parametrize("has_inner_guard", [True, False])
+@run_async
+async def test_task_that_waits_at_guard_outlasts_suspension_of_other_lock(
+    deployment: Deployment, client: quorate.Client, has_inner_guard: bool
+) -> None:
+    has_entered = asyncio.Event()
+
+    async def run_step() -> None:
+        async with outer, inner:
+            suspend_lock(client, outer)
+            async with outer.guard_work():
+                has_entered.set()
+                async with inner.guard_work() if has_inner_guard else contextlib.nullcontext():
+                    await asyncio.sleep(0 if has_inner_guard else TIMEOUT)
+
+    async with deployment.create_async_client() as tasks:
+        outer, inner = await tasks.acquire_lock("outer"), await tasks.acquire_lock("inner")
+        await asyncio.gather(outer.allow_suspension(), inner.allow_suspension())
+        step = asyncio.create_task(run_step())
+        # Each of these calls lets the step run until it waits.
+        await tasks.get_key("key")
+        suspend_lock(client, inner)
+        await tasks.get_key("key")
+        resume_lock(client, outer)
+        await asyncio.wait([step, asyncio.create_task(has_entered.wait())], return_when=asyncio.FIRST_COMPLETED)
+        assert has_entered.is_set()
+        if has_inner_guard:
+            resume_lock(client, inner)
+            await step
+        else:
+            with pytest.raises(quorate.SuspendedError):
+                await step

@@ -2,13 +2,16 @@
 
 import contextlib
 import queue
+from collections.abc import Awaitable
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, OpenClient, start_acquisition, wait_until
+from conftest import TIMEOUT, Deployment, Interceptors, OpenClient, Send, start_acquisition, wait_until
 
 import quorate
 from quorate import Delete, Get, HasRevision, HasValue, Put
+from quorate import _etcd_pb2 as pb
+from quorate.transactions import decode_key_value
 
 
 def take_try_lock(client: quorate.Client) -> quorate.TransactionResult:
@@ -175,3 +178,30 @@ def test_cache_follows_changes(client: quorate.Client) -> None:
         # Only a progress notice carries the revision of a key outside the prefix.
         revision = client.put_key("jobs/other", "")
         wait_until(lambda: cache.get_status() == quorate.CacheStatus(revision, True, None))
+
+
+def test_large_lists_are_decoded_page_by_page(
+    deployment: Deployment, interceptors: Interceptors, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Renewals run between two pages, but not during one step of the event loop."""
+    decoded_keys: list[bytes] = []
+    counts_before_pages: list[int] = []
+
+    def record_key(stored: pb.KeyValue) -> quorate.KeyValue:
+        decoded_keys.append(stored.key)
+        return decode_key_value(stored)
+
+    def record_page(_context: object, _request: object, send: Send) -> Awaitable[object]:
+        counts_before_pages.append(len(decoded_keys))
+        return send()
+
+    deployment.start_replica()
+    client = deployment.open_client()
+    client.run_transaction(*(quorate.Put(f"keys/{index}", "") for index in range(5)))
+    monkeypatch.setattr("quorate._connection._PAGE_KEY_COUNT", 2)
+    for module in ("client", "watch"):
+        monkeypatch.setattr(f"quorate.{module}.decode_key_value", record_key)
+    interceptors["Range"] = record_page
+    assert len(client.list_keys("keys/")) == 5
+    assert len(next(client.open_watch("keys/", is_prefix=True, include_existing=True)).written_keys) == 5
+    assert counts_before_pages == [0, 2, 4, 5, 7, 9]

@@ -52,3 +52,16 @@ func TestCallsRunUnderLockOfOtherClient(t *testing.T) {
 	testutil.RequireResult(other.Put(lock.Context(), "key", "value"))(t)
 	testutil.RequireResult(other.Queue("queue").SubmitFenced(lock.Context(), []*client.Lock{lock}, client.Item{}))(t)
 }
+
+func TestIdleProducerRepeatsLostSubmission(t *testing.T) {
+	t.Parallel()
+	f, calls := newInterruptingFixture(t, coordinationpb.Coordination_Submit_FullMethodName)
+	var revision int64
+	for range 3 {
+		revision = testutil.RequireResult(f.stock.Put(f.ctx, "key", ""))(t).Header.Revision
+	}
+	testutil.RequireResult(f.stock.Compact(f.ctx, revision))(t)
+	go func() { (<-calls).failCall() }()
+	f.submitItems(client.Item{})
+	requireKeyCount(t, f.ctx, f.stock, f.name+"/items/", 1)
+}

@@ -41,6 +41,8 @@ class CancelScope(Block):
         #: Whether the block is one of guard_work, after which the task can continue.
         self.handles_suspension = handles_suspension
         self.is_working = not handles_suspension
+        #: The checks of the task's other scopes that have found it waiting at this guard.
+        self.deferred_checks: list[Callable[[], object]] = []
         self._cause: QuorateError | None = None
         self._initial_cancel_count = task.cancelling() if sys.version_info >= (3, 11) else 0
         self._cancel_count = 0
@@ -52,6 +54,15 @@ class CancelScope(Block):
         """Run function on the task's event loop. A closed loop runs no work."""
         with contextlib.suppress(RuntimeError):
             self.task.get_loop().call_soon_threadsafe(function)
+
+    def find_waiting_guard(self) -> CancelScope | None:
+        """Return the guard, of any session, at which the task waits."""
+        return next((other for other in active_scopes.copy() if other.task is self.task and not other.is_working), None)
+
+    def start_deferred_checks(self) -> None:
+        """Let them run at the task's next wait."""
+        while self.deferred_checks:
+            self.call_soon(self.deferred_checks.pop())
 
     def cancel_block(self, cause: QuorateError, cleanup_time: float | None = None) -> None:
         """By default, the cleanup gets most of the time until another holder can start."""
@@ -71,6 +82,7 @@ class CancelScope(Block):
         """Replace the scope's cancellations by their cause. Another exception or cancellation takes precedence."""
         self.ownership.blocks.remove(self)
         active_scopes.discard(self)
+        self.start_deferred_checks()
         for report_exit in self._exit_listeners:
             report_exit(None)
         is_only_cancellation = self._cancel_count > 0

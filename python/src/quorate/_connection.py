@@ -81,17 +81,22 @@ class Connection:
         """Return the cluster's current revision."""
         return (await self.read_range(context, pb.RangeRequest(key=readable_key, count_only=True))).header.revision
 
-    async def read_pages(self, context: Context, key: bytes, range_end: bytes) -> tuple[list[pb.KeyValue], int]:
-        """Return the keys of a range at one revision, and that revision. Call it only on a bound connection."""
-        key_values: list[pb.KeyValue] = []
+    async def read_pages(
+        self, context: Context, key: bytes, range_end: bytes, decode: Callable[[pb.KeyValue], _Result]
+    ) -> tuple[list[_Result], int]:
+        """Return the keys of a range at one revision, and that revision. Call it only on a bound connection.
+
+        Each page is decoded on arrival, because renewals wait for any one step of the event loop.
+        """
+        key_values: list[_Result] = []
         request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
         while True:
             page = await self.read_range(context, request)
-            key_values += page.key_values
+            key_values += map(decode, page.key_values)
             request.revision = request.revision or page.header.revision
             if not page.has_more:
                 return key_values, request.revision
-            request.key = key_values[-1].key + b"\0"
+            request.key = page.key_values[-1].key + b"\0"
 
     async def list_contenders(
         self, context: Context, name: bytes = b"", lease_id: int = 0, limit: int = 0

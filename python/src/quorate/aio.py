@@ -81,6 +81,7 @@ class Session(BaseSession, AsyncResource):
             if scope.closure:
                 raise scope.closure
             scope.is_working = True
+            scope.start_deferred_checks()
             yield
         except BaseException as error:
             error_type = type(error)
@@ -115,7 +116,12 @@ class Session(BaseSession, AsyncResource):
         if isinstance(cause, ClosedError):
             cause = scope.closure
         elif isinstance(cause, SuspendedError) and not scope.handles_suspension:
-            cause = None if any(other.handles_suspension for other in self._list_scopes()) else cause
+            if any(other.handles_suspension for other in self._list_scopes()):
+                return
+            if guard := scope.find_waiting_guard():
+                # The task does no work yet, and its next step may be this session's guard.
+                guard.deferred_checks.append(functools.partial(self._cancel_scope, scope))
+                return
         if cause:
             scope.cancel_block(cause)
 

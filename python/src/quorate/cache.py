@@ -155,8 +155,10 @@ class BaseCache(Resource):
         """Replace the values, and the watcher of their later changes."""
         connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
         start_time = read_clock()
-        key_values, revision = await connection.read_pages(context, self._key, self._range_end)
-        values: dict[bytes, bytes | None] = {stored.key: stored.value for stored in key_values}
+        values: dict[bytes, bytes | None] = {}
+        _, revision = await connection.read_pages(
+            context, self._key, self._range_end, lambda stored: values.setdefault(stored.key, stored.value)
+        )
         values[_HEADER_KEY] = self._values.get(_HEADER_KEY)
         if values != self._values:
             self._signal_change()

@@ -132,6 +132,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         self._request_timeout = request_timeout
         self._owner = encode_value(owner or f"{socket.gethostname()} pid {os.getpid()}")
         self._bound_process = describe_own_process() if releases_at_exit else None
+        # After this time, a submission reads the current revision.
+        self._revision_expiry_time = 0.0
         self._runtime = get_runtime()
         self._context = Context()
         self._finish_construction()
@@ -152,8 +154,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         key, range_end = encode_prefix(prefix)
 
         async def read_keys(context: Context) -> list[KeyValue]:
-            key_values, _ = await self._bind_connection().read_pages(context, key, range_end)
-            return [decode_key_value(stored) for stored in key_values]
+            key_values, _ = await self._bind_connection().read_pages(context, key, range_end, decode_key_value)
+            return key_values
 
         return self._prepare_request(read_keys)
 

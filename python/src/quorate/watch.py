@@ -42,11 +42,11 @@ def _decode_change(revision: int, events: list[pb.KeyValue]) -> Change:
 class ChangeBuffer:
     """The changes that have arrived and were not read. The event loop appends, and the reader's thread removes."""
 
-    def __init__(self, watcher: Watcher, client_context: Context, existing_keys: list[pb.KeyValue] | None) -> None:
+    def __init__(self, watcher: Watcher, client_context: Context, existing_keys: list[KeyValue] | None) -> None:
         self.context = Context(client_context)
         self.changes: collections.deque[Change] = collections.deque()
         if existing_keys is not None:
-            self.changes.append(_decode_change(watcher.revision, existing_keys))
+            self.changes.append(Change(watcher.revision, existing_keys, []))
         self._watcher = watcher
         # The sizes of the changes that were appended since the last count, of which the first may have been read.
         self._sizes = collections.deque(0 for _ in self.changes)
@@ -102,7 +102,7 @@ async def open_change_buffer(
 ) -> ChangeBuffer:
     existing_keys = None
     if include_existing:
-        existing_keys, revision = await connection.read_pages(context, *key_range)
+        existing_keys, revision = await connection.read_pages(context, *key_range, decode_key_value)
     else:
         revision = await connection.read_revision(context, key_range[0])
     if after_revision is not None:

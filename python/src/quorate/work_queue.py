@@ -28,6 +28,9 @@ from .transactions import Delete, Put, decode_key, encode_key, encode_operation,
 if TYPE_CHECKING:
     from .client import BaseClient
 
+# How long the revision of one submission's response serves as the since_revision of later ones.
+_MAX_REVISION_AGE = 1.0
+
 _Job = TypeVar("_Job", bound="BaseJob")
 _Iterator = TypeVar("_Iterator", bound="BaseJobIterator[Any]")
 
@@ -287,14 +290,16 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             method = COORDINATION_SERVICE + "Submit"
             return await connection.send_request(context, method, request, coordination.SubmitResponse, is_repeatable)
 
-        needs_read = has_known_ids
+        start_time = read_clock()
+        # The refusal of a compacted revision would leave an unanswered attempt in doubt.
+        needs_read = has_known_ids or start_time > self._client._revision_expiry_time
         while True:
             if needs_read:
                 request.since_revision = await connection.read_revision(context, request.name + b"/items/")
             else:
                 request.since_revision = connection.selector.current.cluster.highest_revision
             try:
-                return await repeat_idempotent_write(
+                response = await repeat_idempotent_write(
                     lambda is_repeatable: send_fenced_call(
                         context, holders, functools.partial(send_request, is_repeatable)
                     )
@@ -302,6 +307,9 @@ class BaseWorkQueue(Interface, Generic[_Job, _Iterator]):
             except RequestError as error:
                 if not is_compaction(error):
                     raise
+            else:
+                self._client._revision_expiry_time = start_time + _MAX_REVISION_AGE
+                return response
             needs_read = True
 
     async def _claim_job(self, context: Context, only_if_free: bool = False, successor: Worker | None = None) -> _Job:
