@@ -12,7 +12,7 @@ Apply meters every put (`fsm/memory_bound.go`), so no command needs an estimate.
 
 - The leader replicates its `--quota` and `--history-size`. It already decided the compactions.
 - Each time that the copies reach an eighth of the history's size, apply compacts by itself if the history is that far past its limit, and releases the memory at once. A replay, an archiver and a standby do the same.
-- An entry copies about 16 MiB. Further grants join the backlog, and further large rewrites are refused. Watches release their views only between entries, so one entry of 5,000 transfers would otherwise retain everything despite the compaction.
+- After 8 MiB of copies, an entry's further grants join the backlog, and after 16 MiB its further large rewrites are refused. With one limit for both, large grants made apply refuse other clients' small groups. Watches release their views only between entries, so one entry of 5,000 transfers would otherwise retain everything despite the compaction.
 - `AcquireAll` and `AcquireAny` create no more than their requests while the store exceeds the quota.
 
 At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, so that only commands beside large values wait for the tables. The first build charged every revocation for the largest value that any name had ever had, and a tester saw an idle cluster refuse 173 of 300 revocations of empty leases. A revocation now pays for its lease's names, and a queue only for its present items (`TestAdmissionChargesNoCopyOfAnotherQueueOrOfAFormerItem`).
@@ -32,7 +32,7 @@ A log that 0.5 has committed cannot replay within the limit: the compaction revi
 
 ## Cost
 
-A check completes a pending large delete in one step, at about 0.4 µs per key by the store's own estimate. That needs copies of an eighth of the history's size while the delete is pending. At version 5, commands on a queue that has a large item, or on a lock that has had a large value since the replica's start, are admitted like writes of that size. So a burst of them is refused in part: 240 of 4,000 concurrent releases passed beside items of 1 MiB, against all at version 6. `journal/queue-item-reservation.md` has the benchmarks.
+A check completes a pending large delete in one step, at about 0.4 µs per key by the store's own estimate. That needs copies of an eighth of the history's size while the delete is pending. At version 5, commands on a queue that has a large item, or on a lock that has had a large value since the replica's start, are admitted like writes of that size. So a burst of them is refused in part: 9 and 240 of 4,000 concurrent releases passed in two runs beside items of 1 MiB, against all at version 6. `journal/queue-item-reservation.md` has the benchmarks.
 
 ## Tests
 

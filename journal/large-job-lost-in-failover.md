@@ -8,6 +8,8 @@
 
 **Fix.** From cluster version 6, the outcome of `Claim` and `Complete` describes a large job by the worker's key and revision, and any replica builds it again from its history. At version 5 the outcome is stored as before, because 0.5 cannot read that description. A response of `Break`, `AcquireAll` or `AcquireAny` above 8 KiB is still not stored.
 
+**A failed attempt.** The first build read the job only from a revocable view. A tester let 70 workers complete jobs of 1 MiB at once: their history passed the view, and up to 28 applied completions failed without any fault. The job is now read from the current key while that is unchanged, which needs no history.
+
 **Cost.** Such a response takes the path of a large read.
 
-**Test.** `TestRepeatedWriteReturnsItsLargeJob`.
+**Tests.** `TestRepeatedWriteReturnsItsLargeJob` and `TestLargeJobOutlastsTheHistoryOfItsResponse`.

@@ -14,4 +14,15 @@ A queue that 0.5 has filled is above the quota after the upgrade. Its claims are
 
 **Cost.** A quota holds half as many large items as before.
 
+`BenchmarkJob` in µs per job, in three alternating runs on a machine that others kept busy. The second column has all fixes of queues and of the copies, and also the counting of the lock tables. No difference exceeds the noise, and neither does one in `BenchmarkHandoverOfEachForm`.
+
+| Items, waiting workers | Before | After |
+|---|---|---|
+| 100, 0 | 8.6, 7.7, 8.9 | 7.4, 9.4, 9.0 |
+| 1,000,000, 0 | 10.4, 12.2, 10.7 | 10.2, 11.3, 10.6 |
+| 0, 100 | 7.2, 10.5, 7.5 | 7.5, 9.5, 8.2 |
+| 0, 60,000 | 9.6, 12.7, 12.2 | 11.3, 9.8, 11.0 |
+
+Three replicas and 32 workers of the Go package on four shared cores ran 128, 136 and 124 jobs of 1 MiB a second with release 0.5, and 123, 117 and 118 afterwards: 8% fewer. With 16 KiB they ran 2,681, 2,594 and 1,808, and afterwards 2,832, 2,783 and 2,499.
+
 **Tests.** `TestClaimsBeyondTheCopyLimitOfAnEntryWaitForLaterEntries` and `TestNewWorkersEmptyAQueueThatHasFilledTheDatabase`.

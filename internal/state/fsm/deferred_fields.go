@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/session"
 	"quorate/internal/wire"
 )
@@ -17,22 +18,28 @@ import (
 // stored outcomes.
 const operationJob wire.OperationKind = 16
 
-// appendOrDeferJob adds the job of a worker, which is the committed value of key.
-func (e *executor) appendOrDeferJob(key, job []byte) {
-	if len(e.response)+1+protowire.SizeBytes(len(job)) <= session.MaxOutcomeBytes {
-		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, job)
+// appendOrDeferJob adds the job in worker, the committed version of a worker's key.
+func (e *executor) appendOrDeferJob(worker *kv.KeyValue) {
+	if len(e.response)+1+protowire.SizeBytes(len(worker.Value)) <= session.MaxOutcomeBytes {
+		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, worker.Value)
 		return
 	}
 	view := e.machine.store.Begin().OpenView()
 	view.MakeRevocable()
-	e.deferredScans = append(e.deferredScans, deferredScan{
-		kind: operationJob, request: wire.RangeRequest{Key: bytes.Clone(key)}, view: view,
-	})
+	request := wire.RangeRequest{Key: bytes.Clone(worker.Key), Revision: worker.ModRevision}
+	e.deferredScans = append(e.deferredScans, deferredScan{kind: operationJob, request: request, view: view})
 }
 
-// appendDeferredJob completes appendOrDeferJob.
-func (e *executor) appendDeferredJob(source keySource, key []byte) {
-	if worker, _ := source.Get(key); e.checkSource(source) && e.reserveResponse(len(worker.Value)) {
+// appendDeferredJob completes appendOrDeferJob. It needs source only if the worker's key has changed since, because
+// a few large jobs suffice to compact and revoke a view.
+func (e *executor) appendDeferredJob(source keySource, request *wire.RangeRequest) {
+	worker, _, _ := e.machine.store.GetLatest(request.Key)
+	if worker.ModRevision != request.Revision {
+		worker, _ = source.Get(request.Key)
+	}
+	if worker.ModRevision != request.Revision {
+		e.stopEvaluation(ErrViewRevoked)
+	} else if e.reserveResponse(len(worker.Value)) {
 		e.response = wire.AppendBytes(e.response, wire.ClaimJobField, worker.Value)
 	}
 }

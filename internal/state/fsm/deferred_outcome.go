@@ -35,7 +35,12 @@ func reopenDeferredResponse(store *mvcc.Store, description []byte) *DeferredResp
 	var err error
 	for len(scanner.Remaining) > 0 && err == nil {
 		scan := deferredScan{operationNumber: int(scanner.ReadVarint()), kind: wire.OperationKind(scanner.ReadVarint())}
-		if scan.view, err = store.OpenViewAt(mvcc.ViewPosition{Revision: int64(scanner.ReadVarint()), EventCount: scanner.ReadVarint()}); err == nil {
+		position := mvcc.ViewPosition{Revision: int64(scanner.ReadVarint()), EventCount: scanner.ReadVarint()}
+		if scan.kind == operationJob && position.Revision < store.GetCompactRevision() {
+			// The worker's key may be unchanged.
+			position = mvcc.ViewPosition{}
+		}
+		if scan.view, err = store.OpenViewAt(position); err == nil {
 			scan.view.MakeRevocable()
 			err = scan.request.Decode(scanner.ReadBytes())
 			d.scans = append(d.scans, scan)

@@ -98,7 +98,7 @@ func (e *executor) appendScan(kind wire.OperationKind, source keySource, request
 	case wire.OperationDelete:
 		e.scanKeys(source, request.Key, request.End, (*executor).visitPreviousKey)
 	case operationJob:
-		e.appendDeferredJob(source, request.Key)
+		e.appendDeferredJob(source, request)
 	default:
 		e.evaluateRange(source, request)
 	}

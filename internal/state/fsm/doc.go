@@ -82,8 +82,8 @@
 //
 //   - It compacts the history itself once copies take that past its size by an eighth, but 1 to 64 MiB. It checks each
 //     time that it has copied as much, and completes a pending large delete first.
-//   - After an entry has copied 16 MiB, its further grants wait for later entries, and its further commands that copy
-//     large values fail with `too many requests`.
+//   - After an entry has copied 8 MiB, its further grants wait for later entries. After 16 MiB, its further commands
+//     that copy large values fail with `too many requests`.
 //   - AcquireAll and AcquireAny store no more than their requests while the keys and values exceed the quota.
 //
 // At version 5, admission charges each command for the largest value that it may copy.

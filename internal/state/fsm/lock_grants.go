@@ -80,7 +80,7 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 	//nolint:intrange // A grant or the deletion of a waiter may append names.
 	for index := 0; index < len(m.touchedNames); index++ {
 		name := m.touchedNames[index]
-		if m.hasReachedCopyLimit() {
+		if m.hasReachedCopyLimit(maxGrantedBytesPerEntry) {
 			maxCost = 0
 		}
 		cost += m.advanceQueue(name, maxCost-cost)

@@ -22,10 +22,12 @@ const (
 	freeCopyBytesPerStep = 2 << 10
 	// putOverheadBytes is counted for each put besides its key and value.
 	putOverheadBytes = 128
-	// Once an entry has copied maxCopiedBytesPerEntry, its further grants join the backlog, and its further commands
-	// may cost smallCommandCost more than their requests. Readers release history only between entries.
-	maxCopiedBytesPerEntry      = 16 << 20
-	smallCommandCost       Cost = 64
+	// Readers release history only between entries. Once an entry has copied maxGrantedBytesPerEntry, its further
+	// grants join the backlog. From maxCopiedBytesPerEntry, its commands may cost smallCommandCost more than their
+	// requests. The difference keeps grants from causing the refusal of other clients' commands.
+	maxGrantedBytesPerEntry      = 8 << 20
+	maxCopiedBytesPerEntry       = 16 << 20
+	smallCommandCost        Cost = 64
 	// The history is checked each time that the copies reach MemoryLimits.HistoryBytes/historyCheckDivisor.
 	historyCheckDivisor  = 8
 	minHistoryCheckBytes = 1 << 20
@@ -152,9 +154,9 @@ func (m *Machine) finishCopyStep() {
 	bucket.uncheckedBytes = 0
 }
 
-// hasReachedCopyLimit reports whether the current entry must leave further copies to later ones.
-func (m *Machine) hasReachedCopyLimit() bool {
-	return m.copyMeter.entryBytes+m.copyMeter.stepBytes >= maxCopiedBytesPerEntry && m.GetVersion() >= VersionTenures
+// hasReachedCopyLimit reports whether the current entry has copied limitBytes, and must leave further copies to later ones.
+func (m *Machine) hasReachedCopyLimit(limitBytes int64) bool {
+	return m.copyMeter.entryBytes+m.copyMeter.stepBytes >= limitBytes && m.GetVersion() >= VersionTenures
 }
 
 // getCopyCostLimit returns the cost above which c fails with refusal, because it would copy too much.
@@ -163,7 +165,7 @@ func (m *Machine) getCopyCostLimit(c *command.Decoded) (limit Cost, refusal erro
 	// A queue's commands write their requests. Their grants are reserved, and can join the backlog.
 	case c.Kind < command.KindAcquire || isPrimitiveKind(c.Kind):
 		return math.MaxInt64, nil
-	case m.hasReachedCopyLimit():
+	case m.hasReachedCopyLimit(maxCopiedBytesPerEntry):
 		refusal = rpctypes.ErrGRPCRequestTooManyRequests
 	case (c.Kind == command.KindAcquireAll || c.Kind == command.KindAcquireAny) && m.isOverQuotaLimit():
 		// These create keys that are larger than their requests.

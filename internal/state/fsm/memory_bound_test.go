@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/platform/budget"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/lockcall"
@@ -206,10 +207,11 @@ func TestClaimsBeyondTheCopyLimitOfAnEntryWaitForLaterEntries(t *testing.T) {
 			grantedCount++
 		}
 	}
-	if maxCount := maxCopiedBytesPerEntry/largeValueBytes + 4; grantedCount > maxCount {
+	if maxCount := maxGrantedBytesPerEntry/largeValueBytes + 4; grantedCount > maxCount {
 		t.Errorf("one entry has granted %d jobs, expected at most %d", grantedCount, maxCount)
 	}
-	m.acquireLock("small", 1)
+	m.acquireGroup(buildAcquireAll(1, listNumberedNames("small", 128)...))
+	m.applyRequest(buildBreak(m.acquireLock("lock", 1)))
 	m.finishSweep()
 	m.requireQueues(fmt.Sprintf("q:1,%d,0", burstLength-1))
 	if growthBytes := m.GetDataBytes() - reservedBytes; growthBytes > burstLength*2048 {
@@ -332,6 +334,31 @@ func TestRepeatedWriteReturnsItsLargeJob(t *testing.T) {
 		result.Deferred.Close()
 		item := decodeResponse[coordinationpb.CompleteResponse](t, data).Job.Item
 		requireEqual(t, "the next job", fmt.Sprint(string(item.Id), len(item.Value)), fmt.Sprint("y", largeValueBytes))
+		m.applyRequest(buildPut("other", 0))
+		m.applyRequest(&pb.CompactionRequest{Revision: m.store.GetRevision()})
 		m = m.restoreCopy()
+	}
+}
+
+func TestLargeJobOutlastsTheHistoryOfItsResponse(t *testing.T) {
+	m := newBurstMachine(t, VersionTenures, burstLimits)
+	m.store.SetViewBudget(budget.New(largeValueBytes))
+	var results [2]Result
+	for index := range results {
+		m.applyRequest(buildLargeSubmit("q", fmt.Sprint(index)))
+		m.Apply(m.buildCommand(buildClaim("q", int64(index+1))), &results[index])
+		defer results[index].Deferred.Close()
+	}
+	m.applyRequest(&pb.LeaseRevokeRequest{ID: 2})
+	for range 4 {
+		m.applyRequest(buildPutOfSize("other", largeValueBytes))
+		m.applyRequest(&pb.CompactionRequest{Revision: m.store.GetRevision()})
+		m.ReclaimMemory()
+	}
+	data := testutil.RequireResult(m.NewQuery().ReadDeferredResponse(results[0].Deferred, UnlimitedBudget))(t)
+	job := decodeResponse[coordinationpb.ClaimResponse](t, data).Job
+	requireEqual(t, "the size of the job's value", len(job.Item.Value), largeValueBytes)
+	if _, err := m.NewQuery().ReadDeferredResponse(results[1].Deferred, UnlimitedBudget); !errors.Is(err, ErrViewRevoked) {
+		t.Errorf("the response of the deleted worker has the error %v, expected %v", err, ErrViewRevoked)
 	}
 }

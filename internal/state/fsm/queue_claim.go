@@ -166,7 +166,7 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 		return err
 	}
 	item, record := m.findClaimableItem(request.Name)
-	if item != nil && m.mustDelayGrant(&record) {
+	if item != nil && m.mustDelayGrant(&record, request.IsOnlyIfFree) {
 		if request.IsOnlyIfFree {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
@@ -198,8 +198,13 @@ func (m *Machine) hasWorkerReserve(name []byte) bool {
 }
 
 // mustDelayGrant reports whether a new worker waits for a later entry to copy item.
-func (m *Machine) mustDelayGrant(item *kv.KeyValue) bool {
-	return len(item.Value) > freeCopyBytesPerStep && m.hasReachedCopyLimit()
+func (m *Machine) mustDelayGrant(item *kv.KeyValue, isOnlyIfFree bool) bool {
+	limitBytes := int64(maxGrantedBytesPerEntry)
+	if isOnlyIfFree {
+		// It cannot wait, so it is refused like any other command.
+		limitBytes = maxCopiedBytesPerEntry
+	}
+	return len(item.Value) > freeCopyBytesPerStep && m.hasReachedCopyLimit(limitBytes)
 }
 
 func newWorkerOrigin(c *command.Decoded, checksLoss bool) coord.Origin {
@@ -250,7 +255,7 @@ func (m *Machine) appendWorker(key []byte) {
 		return
 	}
 	if _, isJob := wire.DecodeJob(record.Value); isJob {
-		e.appendOrDeferJob(key, record.Value)
+		e.appendOrDeferJob(&record)
 	}
 }
 
@@ -375,7 +380,7 @@ func (m *Machine) claimNext(c *command.Decoded, worker *coord.Contender, target 
 		return
 	}
 	item, record := m.findClaimableItem(worker.GetName())
-	if m.mustDelayGrant(&record) {
+	if m.mustDelayGrant(&record, false) {
 		item = nil
 	}
 	m.createWorker(put, newWorkerOrigin(c, worker.ChecksLoss), item, &record)

@@ -94,6 +94,17 @@ func TestDeadLettersStayWithinTheQuotasOfTheirPrefixes(t *testing.T) {
 	m.applyRequest(request)
 }
 
+func TestSubmitSucceedsWhileDeletedDeadLettersAreCounted(t *testing.T) {
+	m := newNewestLockMachine(t)
+	for index := range 2 * maxChargedDeleteCount {
+		m.applyRequest(buildPut(fmt.Sprint("q/dead/a", index), 0))
+	}
+	m.setPrefixLimit("q/dead/", 1000)
+	m.requireQuotaRefusal(buildSubmit("q", "x"))
+	m.applyRequest(buildDelete("q/dead/a", "q/dead/b"))
+	m.applyRequest(buildSubmit("q", "x"))
+}
+
 func TestDeadLetterReplacesNoKey(t *testing.T) {
 	m := newNewestLockMachine(t)
 	m.failItem(buildSubmitOfSize("x", 1))

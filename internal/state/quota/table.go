@@ -169,7 +169,8 @@ func (t *Table) CheckReservations(key []byte) (err error) {
 // CheckRoom returns an error like that of CheckReservations if a quota of key is full.
 func (t *Table) CheckRoom(key []byte) (err error) {
 	t.visitCovering(key, func(q *Quota) {
-		if err == nil && q.UsedBytes >= q.LimitBytes {
+		// During a count, UsedBytes can include deleted keys.
+		if err == nil && q.UsedBytes >= q.LimitBytes && !q.IsCounting() {
 			err = status.Errorf(codes.FailedPrecondition, exceededText+" %q is exceeded: %d of %d bytes are used, "+
 				"and the request needs room in %.256q", q.Prefix, q.UsedBytes, q.LimitBytes, key)
 		}
