@@ -11,4 +11,4 @@ Without `archive.json`, a base's name gives the cluster, and an archiver creates
 
 **Cost.** One more listing per restore, or a few for long segments. A directory's names are still read in full for each listing.
 
-**Tests.** `TestLongLogRestoresAndContinues`, which `-segments 604800` runs for a week, and `TestArchiveSurvivesExpiredDescription`. `TestBadObjectsAreNamedAndNeverSkipped` now damages that file instead of removing it.
+**Tests.** `TestLongLogRestoresAndContinues`, which `-segments 604800` runs for a week, and `TestArchiveSurvivesExpiredDescription`. The week passed once on a directory and once on SeaweedFS, both on a tmpfs. `TestBadObjectsAreNamedAndNeverSkipped` now damages that file instead of removing it.

@@ -21,4 +21,4 @@ A restore applies the entries that certainly precede its time. If the next may p
 **Cost.** Five more read barriers a second on each replica, and one connection. A replica of release 0.5 takes a probe for a stream and audits it, so it gets one a second.
 The times of an archiver's downtime are refused if the cluster wrote, also where log time used to give the right answer. The new fields are ignored by release 0.5.
 
-**Tests.** `TestRestoresToTimesAndPromotionsEqualRecordAfterFaults`, `TestRestoreToTimeNamesRevisionsAroundDowntime`, `TestTimelineEqualsSearchOfAllSamples`, `TestArchiveOfPreviousReleaseIsContinued`.
+**Tests.** `TestRestoresToTimesAndPromotionsEqualRecordAfterFaults`, `TestRestoreToTimeNamesRevisionsAroundDowntime`, `TestTimelineEqualsSearchOfAllSamples`, `TestArchiveOfCoordinationReleaseIsContinued`.

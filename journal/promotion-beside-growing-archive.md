@@ -10,6 +10,7 @@
 The archiver changes the head whenever a replica has answered a probe. The final read has a timeout per object instead of a total, and loads a base that is ahead of the log.
 
 **First attempt.** The log's goroutine wrote that head. It passed every case, but one long upload would still have silenced a running site, so the head has its own goroutine.
+A stop then canceled that goroutine's request. Under load, `TestTwoArchiversShareBucket` once found a head that lacked the last segment, presumably because the bucket stored that request after the final one. A stop now waits for it (`TestStoppedArchiverCancelsNoHead`).
 
 **Cost.** A promotion right after the loss waits up to 5 s instead of 3 s, and up to a minute if the archive had paused within its last 16 changes.
 

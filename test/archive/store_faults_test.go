@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/platform/clock"
 	"quorate/internal/storage/objectstore"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -225,6 +226,43 @@ func TestHeadChangesWhileSegmentIsUploaded(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// slowHeadStore delays each head by a second. Like a bucket, it may still store one whose request was canceled.
+type slowHeadStore struct {
+	objectstore.Store
+	startCount, canceledCount atomic.Int64
+}
+
+func (s *slowHeadStore) WriteObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	if name == "head.json" {
+		s.startCount.Add(1)
+		if !clock.SleepUnlessDone(ctx, time.Second) {
+			s.canceledCount.Add(1)
+			return ctx.Err()
+		}
+	}
+	return s.Store.WriteObject(ctx, name, content, size)
+}
+
+// A canceled head could replace the final one, which would then not cover the last segment.
+func TestStoppedArchiverCancelsNoHead(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	archiver := newLocalArchiver(t, t.TempDir(), c.GetEndpoints()...)
+	store := &slowHeadStore{Store: archiver.store}
+	archiver.options.Store = store
+	archiver.startArchiver()
+	cluster.WaitUntil(t, "a head is being written", func() error {
+		if store.startCount.Load() == 0 {
+			return errors.New("none is")
+		}
+		return nil
+	})
+	archiver.stopArchiver()
+	if count := store.canceledCount.Load(); count != 0 {
+		t.Errorf("%d heads were canceled, expected 0", count)
+	}
 }
 
 func TestRestoreToSubmissionLeavesItemUnclaimed(t *testing.T) {

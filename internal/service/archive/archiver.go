@@ -27,6 +27,8 @@ const (
 	// minGapDelay and maxGapDelay bound the search for a replica that has the next entry.
 	minGapDelay = time.Second
 	maxGapDelay = 10 * time.Second
+	// finalWriteTimeout bounds the writes of an archiver that is being stopped.
+	finalWriteTimeout = 10 * time.Second
 	// failureLogInterval limits the log lines of a lasting failure.
 	failureLogInterval = 5 * time.Second
 )
@@ -109,6 +111,16 @@ func (a *Archiver) Run(ctx context.Context) (err error) {
 		heads.writeFinalHead(ctx)
 	}
 	return err
+}
+
+// newWriteContext returns a context that ends finalWriteTimeout after ctx. A canceled write could take effect after the next.
+func newWriteContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	writeCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stopWatching := context.AfterFunc(ctx, func() { time.AfterFunc(finalWriteTimeout, cancel) })
+	return writeCtx, func() {
+		stopWatching()
+		cancel()
+	}
 }
 
 func (a *Archiver) listDistinctEndpoints() []string {

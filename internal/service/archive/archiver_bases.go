@@ -86,6 +86,7 @@ func (w *baseWriter) refreshBases(ctx context.Context) error {
 	w.creationTimes = creationTimes
 	if len(bases) == 0 {
 		w.newestBase.Store(nil)
+		w.metrics.currentTime.Store(nil)
 	} else {
 		w.setNewestBase(bases[len(bases)-1])
 	}

@@ -38,14 +38,16 @@ func (a *Archiver) publishLogEnd(end logEnd) {
 
 func (w *headWriter) writeHeads(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: failureLogInterval}
-	for {
+	writeCtx, cancel := newWriteContext(ctx)
+	defer cancel()
+	for ctx.Err() == nil {
 		select {
 		case <-w.headRequests:
 		case <-time.After(maxHeadInterval):
 		case <-ctx.Done():
 			return
 		}
-		if err := w.refreshHead(ctx); err != nil && ctx.Err() == nil {
+		if err := w.refreshHead(writeCtx); err != nil && ctx.Err() == nil {
 			w.metrics.failureCount.Add(1)
 			logLimiter.Do(func() { w.options.Logger.Warn("cannot write the head", "error", err) })
 		}
@@ -57,7 +59,7 @@ func (w *headWriter) writeFinalHead(ctx context.Context) {
 	if end := w.logEnd.Load(); end == nil || *end == w.lastEnd {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalWriteTimeout)
+	ctx, cancel := newWriteContext(ctx)
 	defer cancel()
 	if err := w.refreshHead(ctx); err != nil {
 		w.options.Logger.Warn("cannot write the head", "error", err)

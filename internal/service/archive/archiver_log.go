@@ -24,8 +24,6 @@ const (
 	// maxQueuedBatches and maxQueuedBytes arrive during an upload. Then the stream pauses, and the replica's log is the buffer.
 	maxQueuedBatches = 128
 	maxQueuedBytes   = 2 * maxBatchBytes
-	// finalWriteTimeout bounds the writes of an archiver that is being stopped.
-	finalWriteTimeout = 10 * time.Second
 	// maxBatchBytes exceeds the largest batch of a WAL.
 	maxBatchBytes = 64 << 20
 )
@@ -163,9 +161,8 @@ func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap 
 		defer close(batches)
 		streamErr = replicaError{archiver.receiveBatches(streamCtx, endpoint, request, batches)}
 	}(w.Archiver)
-	writeCtx, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
+	writeCtx, cancelWrites := newWriteContext(ctx)
 	defer cancelWrites()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalWriteTimeout, cancelWrites) })()
 	ticker := time.NewTicker(segmentInterval)
 	defer ticker.Stop()
 	for {

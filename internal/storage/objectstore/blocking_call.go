@@ -11,6 +11,8 @@ import (
 const (
 	// fileTimeout bounds one system call, which blocks for as long as the server of a network file system is unreachable.
 	fileTimeout = 30 * time.Second
+	// cleanupTimeout lets a canceled call that is not blocked remove its incomplete file.
+	cleanupTimeout = 250 * time.Millisecond
 	// maxFileCallCount bounds the threads that such calls hold.
 	maxFileCallCount = 256
 )
@@ -18,14 +20,14 @@ const (
 var fileCallSlots = make(chan struct{}, maxFileCallCount)
 
 // runFileCall runs call in another goroutine, which it abandons when ctx ends or call has made no progress for fileTimeout.
-func runFileCall[Result any](ctx context.Context, call func(*clock.ProgressTimer) (Result, error)) (result Result, err error) {
+func runFileCall[Result any](ctx context.Context, call func(context.Context, *clock.ProgressTimer) (Result, error)) (result Result, err error) {
 	timer, ctx := clock.StartProgressTimer(ctx, fileTimeout)
 	defer func() { err = timer.FinishOperation(err) }()
 	var callResult Result
 	done := make(chan error, 1)
 	err = startFileCall(ctx, func() {
 		var err error
-		callResult, err = call(timer)
+		callResult, err = call(ctx, timer)
 		done <- err
 	})
 	if err != nil {
@@ -35,6 +37,11 @@ func runFileCall[Result any](ctx context.Context, call func(*clock.ProgressTimer
 	case err := <-done:
 		return callResult, err
 	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return callResult, err
+	case <-time.After(cleanupTimeout):
 		return result, ctx.Err()
 	}
 }

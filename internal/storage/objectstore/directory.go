@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -42,8 +43,8 @@ func (d directoryStore) WriteObject(ctx context.Context, name string, content io
 }
 
 func (d directoryStore) writeObject(ctx context.Context, name string, content io.Reader, publishFile func(oldPath, newPath string) error) error {
-	_, err := runFileCall(ctx, func(timer *clock.ProgressTimer) (struct{}, error) {
-		return struct{}{}, d.writeFile(name, untimedReader{content, timer}, publishFile)
+	_, err := runFileCall(ctx, func(ctx context.Context, timer *clock.ProgressTimer) (struct{}, error) {
+		return struct{}{}, d.writeFile(ctx, name, untimedReader{content, timer}, publishFile)
 	})
 	return d.addPath(name, err)
 }
@@ -56,7 +57,7 @@ func (d directoryStore) addPath(name string, err error) error {
 	return err
 }
 
-func (d directoryStore) writeFile(name string, content io.Reader, publishFile func(oldPath, newPath string) error) error {
+func (d directoryStore) writeFile(ctx context.Context, name string, content io.Reader, publishFile func(oldPath, newPath string) error) error {
 	groupMode, err := d.prepareRoot()
 	if err != nil {
 		return err
@@ -76,7 +77,8 @@ func (d directoryStore) writeFile(name string, content io.Reader, publishFile fu
 	if _, err := io.Copy(vfs.NewWritebackWriter(file), content); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
+	// An abandoned write must not replace a later one.
+	if err := cmp.Or(file.Sync(), ctx.Err()); err != nil {
 		return err
 	}
 	if err := publishFile(file.Name(), path); err != nil {
@@ -110,7 +112,7 @@ func (d directoryStore) OpenObject(ctx context.Context, name string) (io.ReadClo
 }
 
 func (d directoryStore) ListObjects(ctx context.Context, directory, afterName string) ([]string, error) {
-	names, err := runFileCall(ctx, func(timer *clock.ProgressTimer) ([]string, error) {
+	names, err := runFileCall(ctx, func(_ context.Context, timer *clock.ProgressTimer) ([]string, error) {
 		return d.readNames(directory, afterName, timer)
 	})
 	return names, d.addPath(directory, err)
@@ -153,12 +155,15 @@ func (d directoryStore) VisitObjects(ctx context.Context, directory, afterName s
 
 // RemoveObjects also removes the files that dead writers have left.
 func (d directoryStore) RemoveObjects(ctx context.Context, names []string) error {
-	_, err := runFileCall(ctx, func(timer *clock.ProgressTimer) (struct{}, error) {
+	_, err := runFileCall(ctx, func(ctx context.Context, timer *clock.ProgressTimer) (struct{}, error) {
 		abandonedNames, err := d.listAbandonedParts(timer)
 		if err != nil {
 			return struct{}{}, err
 		}
 		for _, name := range append(abandonedNames, names...) {
+			if err := ctx.Err(); err != nil {
+				return struct{}{}, err
+			}
 			if err := os.Remove(filepath.Join(d.root, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return struct{}{}, err
 			}
