@@ -17,15 +17,21 @@ import (
 // Numbers are varints. It stops, with an incomplete result, once buffer exceeds maxBytes.
 func (d *DeferredResponse) appendDescription(buffer []byte, maxBytes int) []byte {
 	buffer = protowire.AppendBytes(binary.AppendUvarint(buffer, protowire.EncodeBool(d.isTxn)), d.partialResponse)
+	if request := d.describeMessage(); request != nil {
+		scan := deferredScan{kind: operationHolder, request: *request}
+		return scan.appendDescription(buffer, mvcc.ViewPosition{Revision: d.messageRevision})
+	}
 	for index := 0; index < len(d.scans) && len(buffer) <= maxBytes; index++ {
-		scan := &d.scans[index]
-		position := scan.view.GetPosition()
-		for _, number := range [...]uint64{uint64(scan.operationNumber), uint64(scan.kind), uint64(position.Revision), position.EventCount} {
-			buffer = binary.AppendUvarint(buffer, number)
-		}
-		buffer = protowire.AppendBytes(buffer, scan.request.Append(make([]byte, 0, 256)))
+		buffer = d.scans[index].appendDescription(buffer, d.scans[index].view.GetPosition())
 	}
 	return buffer
+}
+
+func (s *deferredScan) appendDescription(buffer []byte, position mvcc.ViewPosition) []byte {
+	for _, number := range [...]uint64{uint64(s.operationNumber), uint64(s.kind), uint64(position.Revision), position.EventCount} {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return protowire.AppendBytes(buffer, s.request.Append(make([]byte, 0, 256)))
 }
 
 // reopenDeferredResponse is the inverse of appendDescription. It returns nil if description is malformed, or if store has compacted a revision of it.

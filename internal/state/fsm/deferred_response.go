@@ -33,8 +33,9 @@ type DeferredResponse struct {
 	partialResponse []byte
 	isTxn           bool
 	scans           []deferredScan
-	// message is nil, or follows partialResponse in place of scans.
-	message proto.Message
+	// message is nil, or follows partialResponse in place of scans. messageRevision precedes its command.
+	message         proto.Message
+	messageRevision int64
 }
 
 // GetMemoryBytes estimates the memory of d, without the history that it retains.
@@ -99,6 +100,8 @@ func (e *executor) appendScan(kind wire.OperationKind, source keySource, request
 		e.scanKeys(source, request.Key, request.End, (*executor).visitPreviousKey)
 	case operationJob:
 		e.appendDeferredJob(source, request)
+	case operationHolder:
+		e.appendDeferredHolder(source, request)
 	default:
 		e.evaluateRange(source, request)
 	}
@@ -110,7 +113,7 @@ func (e *executor) takeDeferredResponse() *DeferredResponse {
 		return nil
 	}
 	isTxn := len(e.deferredScans) > 0 && e.deferredScans[0].operationNumber > 0
-	deferred := &DeferredResponse{bytes.Clone(e.response), isTxn, e.deferredScans, e.deferredMessage}
+	deferred := &DeferredResponse{bytes.Clone(e.response), isTxn, e.deferredScans, e.deferredMessage, e.deferredMessageRevision}
 	e.deferredScans = nil
 	e.deferredMessage = nil
 	return deferred

@@ -77,7 +77,8 @@ type executor struct {
 	operationCount int
 	deferredScans  []deferredScan
 	// deferredMessage is nil, or holds the remaining fields of the command's response.
-	deferredMessage proto.Message
+	deferredMessage         proto.Message
+	deferredMessageRevision int64
 
 	// The state of scanKeys. scanVisitor is bound once, because a closure that is passed through keySource is allocated.
 	scanVisitor func(kv.KeyValue) bool

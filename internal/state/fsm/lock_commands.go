@@ -46,12 +46,13 @@ func (m *Machine) applyCoordination(c *command.Decoded) error {
 	if c.Kind == command.KindRelease {
 		return m.applyRelease(c)
 	}
+	previousRevision := m.store.GetRevision()
 	response, err := m.applyGeneratedCommand(c)
 	if err != nil {
 		return err
 	}
 	m.executor.appendHeader(m.store.GetRevision())
-	m.executor.appendOrDeferMessage(response)
+	m.executor.appendOrDeferMessage(response, previousRevision)
 	return nil
 }
 

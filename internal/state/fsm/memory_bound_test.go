@@ -314,6 +314,36 @@ func TestApplyCopiesNoStoredValueIntoAResponse(t *testing.T) {
 	}
 }
 
+// registerProxySession returns the first number of the machine's first session.
+func (m *testMachine) registerProxySession() wire.WriteNumber {
+	registration := testutil.RequireResult(m.PrepareRegistration((&wire.Registration{Secret: 7}).Encode()))(m.t)
+	applyInNextEntry(m.Machine, nil, registration.Kind, registration.Request)
+	number := wire.WriteNumber{SessionID: 1, Secret: 7}
+	number.Secret, _ = m.VerifySessionSecret(number)
+	return number
+}
+
+// applyNumberedRequest returns the response to request, which must be deferred.
+func (m *testMachine) applyNumberedRequest(number wire.WriteNumber, request proto.Message) []byte {
+	m.t.Helper()
+	var result Result
+	m.Apply(append(command.AppendWriteNumber(nil, number), m.buildCommand(request)...), &result)
+	testutil.RequireNoError(m.t, result.Err)
+	defer result.Deferred.Close()
+	return testutil.RequireResult(m.NewQuery().ReadDeferredResponse(result.Deferred, UnlimitedBudget))(m.t)
+}
+
+func TestRepeatedBreakReturnsItsLargeHolder(t *testing.T) {
+	m := newBurstMachine(t, VersionTenures, burstLimits)
+	request := buildBreak(m.addIdleWorkers()[0])
+	request.Immediately = true
+	number := m.registerProxySession()
+	expected := m.applyNumberedRequest(number, request)
+	if actual := m.restoreCopy().applyNumberedRequest(number, request); !bytes.Equal(actual, expected) {
+		t.Errorf("the copy's response of %d bytes differs from the first one of %d", len(actual), len(expected))
+	}
+}
+
 func TestRepeatedWriteReturnsItsLargeJob(t *testing.T) {
 	m := newBurstMachine(t, VersionTenures, burstLimits)
 	m.applyRequest(buildLargeSubmit("q", "x"))
@@ -322,16 +352,9 @@ func TestRepeatedWriteReturnsItsLargeJob(t *testing.T) {
 	request := buildComplete(claim.Contender, claim.Job.ItemRevision)
 	request.Operations = []*coordinationpb.Operation{buildPutOperation("result")}
 	request.ClaimNext = true
-	registration := testutil.RequireResult(m.PrepareRegistration((&wire.Registration{Secret: 7}).Encode()))(t)
-	applyInNextEntry(m.Machine, nil, registration.Kind, registration.Request)
-	number := wire.WriteNumber{SessionID: 1, Secret: 7}
-	number.Secret, _ = m.VerifySessionSecret(number)
+	number := m.registerProxySession()
 	for range 2 {
-		prefix := command.AppendWriteNumber(nil, number)
-		result := applyInNextEntry(m.Machine, prefix, command.KindComplete, marshalMessage(t, request))
-		testutil.RequireNoError(t, result.Err)
-		data := testutil.RequireResult(m.NewQuery().ReadDeferredResponse(result.Deferred, UnlimitedBudget))(t)
-		result.Deferred.Close()
+		data := m.applyNumberedRequest(number, request)
 		item := decodeResponse[coordinationpb.CompleteResponse](t, data).Job.Item
 		requireEqual(t, "the next job", fmt.Sprint(string(item.Id), len(item.Value)), fmt.Sprint("y", largeValueBytes))
 		m.applyRequest(buildPut("other", 0))
