@@ -20,7 +20,7 @@ A rack proxy always has one in flight, so a read took a write and then a read: 1
 
 **What a write can change.** Apply changes more than the named keys: a delete grants the next contender, ends a group, removes a guard, and returns a queue item.
 So a key that has the form of a contender or an item conflicts with every read, as does each coordination command. `jobs/123` has that form, and its writes delay all reads by less than a commit.
-One effect is not covered: a put that takes the lease from a try-lock can grant a group, whose contenders of *other* names a range does not wait for. A grant can follow its cause by several entries anyway.
+One effect was [covered only later](read-after-group-grant.md): a put that takes the lease from a try-lock can grant a group, whose contenders of *other* names a range did not wait for.
 
 A dependent read is late, and hedged, 30 ms later than another. It is not timed by the pacer or the load meter, because its latency is that of the commit.
 A snapshot now restores the sessions after the store. Otherwise a number would look applied while the store was still old.

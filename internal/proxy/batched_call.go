@@ -97,6 +97,8 @@ func (c *forwardedCall) HandleResponse(flushQueue *rpc.FlushQueue, response *bat
 		c.startFetch(flushQueue, response.Body)
 	case response.Form == batchrpc.FormSeparate:
 		c.sendSeparately(flushQueue)
+	case c.indirectCount != 0 && response.Form == batchrpc.FormMessage && batchrpc.ListsContender(response.Body):
+		c.followIndirectConflict(flushQueue)
 	case c.isSerializable && !c.caller.RequiresBarrier && c.precedesOwnWrite(response):
 		// The client of a single replica can rely on a serializable read to see its own writes.
 		c.caller.RequiresBarrier = true

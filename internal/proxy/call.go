@@ -72,12 +72,16 @@ type forwardedCall struct {
 	// dependency is the last of those writes while an upstream has to wait for it.
 	conflictCount uint64
 	dependency    wire.WriteNumber
+	// indirectCount is the result of findIndirectConflict, until the read has followed those writes.
+	indirectCount uint64
 	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
 	dedicatedCost                        int
 	dedicatedClient                      budget.ClientPath
 	streamCount, tokenReplacementCount   int
 	isInChangeQueue, hasTriedStaleRead   bool
 	isWrite, isSerializable, isPointRead bool
+	// hasEpoch is the result of batchrpc.Command.HasEpoch.
+	hasEpoch bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
 }
@@ -136,11 +140,15 @@ func (c *forwardedCall) classifyRequest() error {
 		c.queued.Class = flow.ClassEssential
 	}
 	c.isWrite = c.method.kind.IsWrite()
+	c.hasEpoch = c.method.kind.GetCommand().HasEpoch(c.request)
 	if c.isWrite && len(c.request) > c.proxy.options.RequestLimits.GetRequestBytes() {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil
 }
+
+// needsConfirmation reports whether the call may be sent only while its client is known to wait. See callOrder.
+func (c *forwardedCall) needsConfirmation() bool { return !c.method.isRepeatable && !c.hasEpoch }
 
 // admitCall starts the call, or queues it for credit. Nothing has been numbered or sent yet, so a refusal is definite.
 func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
@@ -244,6 +252,7 @@ func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
 func (c *forwardedCall) startRead(flushQueue *rpc.FlushQueue) {
 	session := c.proxy.session
 	c.conflictCount = session.FindConflict(c.GetRequest())
+	c.indirectCount = c.findIndirectConflict()
 	isNumbered := false
 	if c.conflictCount != 0 && c.lane != nil && c.stream == nil {
 		maxWriteAge := time.Duration(c.proxy.lateThreshold.Load()) + batchrpc.MaxDependencyWait
@@ -251,6 +260,26 @@ func (c *forwardedCall) startRead(flushQueue *rpc.FlushQueue) {
 	}
 	if isNumbered || !session.DeferRead(c, c.conflictCount) {
 		c.sendAttempt(flushQueue)
+	}
+}
+
+// findIndirectConflict returns the number of writes that c must follow if its response lists a contender, or 0.
+func (c *forwardedCall) findIndirectConflict() (writeCount uint64) {
+	if c.method != rangeMethod || c.isPointRead {
+		return 0
+	}
+	if writeCount = c.proxy.session.FindIndirectConflict(); writeCount <= c.conflictCount {
+		return 0
+	}
+	return writeCount
+}
+
+// followIndirectConflict sends the read once those writes are settled.
+func (c *forwardedCall) followIndirectConflict(flushQueue *rpc.FlushQueue) {
+	c.conflictCount = c.indirectCount
+	c.indirectCount = 0
+	if !c.proxy.session.DeferRead(c, c.conflictCount) {
+		c.RunFlush(flushQueue)
 	}
 }
 

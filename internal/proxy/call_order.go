@@ -18,6 +18,7 @@ import (
 const (
 	orderTickInterval = 10 * time.Millisecond
 	// An unconfirmed change delays the calls of other connections for minBlockingTicks, or at its next positions for up to maxBlockingTicks.
+	// That of a slow client on a Unix socket delays them until it expires.
 	minBlockingTicks, maxBlockingTicks = 3, 100
 	// After creditTicks it returns its credit, which other clients need. After maxUnconfirmedTicks it is refused, because it holds memory.
 	creditTicks, maxUnconfirmedTicks = 10, 300
@@ -65,8 +66,10 @@ type position struct {
 	// The call expires by its age since firstTick.
 	firstTick, startTick, blockingTicks int
 	// lostCount is the number of the call's earlier positions.
-	lostCount                         int
-	isConfirmed, skipsPing, isOverTCP bool
+	lostCount              int
+	isConfirmed, isOverTCP bool
+	// isSlowClient means that the connection has twice needed more than half of maxBlockingTicks to answer.
+	isSlowClient bool
 	// hasWaited means that a connection may still refer to the position.
 	hasWaited bool
 }
@@ -93,7 +96,7 @@ func (o *callOrder) hasChangesLocked() bool {
 // addCall leads to c.startInOrder, or refuses c.
 func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
 	o.recordClient(c.caller.ClientID)
-	if !c.method.needsConfirmation() && !o.hasCalls() {
+	if !c.needsConfirmation() && !o.hasCalls() {
 		c.startInOrder(flushQueue)
 		return
 	}
@@ -135,8 +138,8 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) 
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
 	o.recordClient(p.clientID)
-	p.isConfirmed = !c.method.needsConfirmation() || p.isOverTCP && o.isDrainedLocked(flushQueue, p) ||
-		!rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
+	p.isConfirmed = !c.needsConfirmation() || p.isOverTCP && o.isDrainedLocked(flushQueue, p) ||
+		!rpc.ConfirmClient(flushQueue, c.client, p)
 	p.hasWaited = !p.isConfirmed
 	if o.suspended[p.clientID] != nil && !p.isConfirmed {
 		o.suspendLocked(p)
@@ -163,17 +166,21 @@ func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 }
 
 // newSuccessor returns the next position of a change whose connection has answered after answerTicks. It gets twice that time. If that
-// is too long, the client may have been paused, and gets a short time. One that is as slow again could never write with PINGs.
+// is too long, the client may have been paused, and gets a short time. One that is as slow again gets as long
+// as a change may wait, because only its answer shows that it has not given up. See journal/slow-client-write-order.md.
 func (p *position) newSuccessor(answerTicks int) *position {
-	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, skipsPing: p.skipsPing, isOverTCP: p.isOverTCP}
+	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, isSlowClient: p.isSlowClient, isOverTCP: p.isOverTCP}
 	next.blockingTicks = min(2*max(answerTicks, p.blockingTicks), maxBlockingTicks)
 	if isSlow := 2*answerTicks > maxBlockingTicks; p.isOverTCP && next.lostCount <= maxTCPLostCount {
 		next.blockingTicks = tcpBlockingTicks
 		next.firstTick = p.order.tickCount
 	} else if isSlow && p.lostCount == 0 {
 		next.blockingTicks, next.firstTick = creditTicks, p.order.tickCount
-	} else if isSlow && !p.skipsPing {
-		next.skipsPing, next.firstTick = true, p.order.tickCount
+	} else if isSlow && !p.isSlowClient {
+		next.isSlowClient, next.firstTick = true, p.order.tickCount
+	}
+	if next.isSlowClient && !p.isOverTCP {
+		next.blockingTicks = maxUnconfirmedTicks
 	}
 	return next
 }

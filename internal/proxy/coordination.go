@@ -21,7 +21,7 @@ func listCoordinationMethods() []*method {
 		methods = append(methods, &method{path: path, isRepeatable: true, convertError: explainUnknownMethod})
 	}
 	for kind, command := range batchrpc.ListCommands() {
-		methods = append(methods, &method{path: command.Method, kind: kind, isFenced: command.IsFenced})
+		methods = append(methods, &method{path: command.Method, kind: kind})
 	}
 	return methods
 }

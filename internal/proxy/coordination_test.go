@@ -2,10 +2,13 @@ package proxy
 
 import (
 	"path"
-	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"quorate/api/coordinationpb"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // confirmationRecorder is a callClient that needs no confirmation, but records the request for one.
@@ -14,26 +17,35 @@ type confirmationRecorder struct {
 	wasAsked bool
 }
 
-func (r *confirmationRecorder) ConfirmClient(*rpc.FlushQueue, rpc.Flusher, bool) bool {
+func (r *confirmationRecorder) ConfirmClient(*rpc.FlushQueue, rpc.Flusher) bool {
 	r.wasAsked = true
 	return false
 }
 
 func TestOnlyCommandsWithoutEpochAreConfirmed(t *testing.T) {
-	unconfirmedNames := []string{
-		"Acquire", "AcquireAll", "AcquireAny", "Claim", "Complete", "Release", "Proclaim", "Transfer", "RaiseEpoch",
-		"ListContenders", "ListQueues",
-	}
+	methods := (&coordinationpb.AcquireRequest{}).ProtoReflect().Descriptor().ParentFile().Services().ByName("Coordination").Methods()
 	for _, m := range listCoordinationMethods() {
-		order := &callOrder{positions: []*position{{}}}
-		order.callCount.Store(1)
-		client := new(confirmationRecorder)
-		order.addCall(nil, &forwardedCall{method: m, client: client})
-		if len(order.positions) != 2 {
-			t.Errorf("%s has passed an unconfirmed write", m.path)
+		var epochField protoreflect.FieldDescriptor
+		if description := methods.ByName(protoreflect.Name(path.Base(m.path))); description != nil {
+			epochField = description.Input().Fields().ByName("epoch")
 		}
-		if client.wasAsked == slices.Contains(unconfirmedNames, path.Base(m.path)) {
-			t.Errorf("%s has wasAsked %t", m.path, client.wasAsked)
+		// Each request has one integer field, which may be the epoch.
+		for fieldNumber := byte(1); fieldNumber <= 6; fieldNumber++ {
+			order := &callOrder{positions: []*position{{}}}
+			order.callCount.Store(1)
+			client := new(confirmationRecorder)
+			call := &forwardedCall{proxy: new(Proxy), method: m, client: client, request: wire.AppendInt(nil, fieldNumber, 1)}
+			if err := call.classifyRequest(); err != nil {
+				t.Fatal(err)
+			}
+			order.addCall(nil, call)
+			if len(order.positions) != 2 {
+				t.Errorf("%s has passed an unconfirmed write", m.path)
+			}
+			hasEpoch := epochField != nil && byte(epochField.Number()) == fieldNumber
+			if client.wasAsked == (hasEpoch || m.isRepeatable) {
+				t.Errorf("%s with field %d has wasAsked %t", m.path, fieldNumber, client.wasAsked)
+			}
 		}
 	}
 }

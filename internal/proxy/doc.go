@@ -56,8 +56,8 @@
 // process had unanswered writes, the first reads and writes wait for one commit.
 //
 // A write takes its position among the proxy's calls, and is sent only if its client is then confirmed to be still
-// waiting. Later calls wait for that; renewals do not. A command of the Coordination service that names an epoch is
-// sent without confirmation, because RaiseEpoch rejects a late copy.
+// waiting. Later calls wait for that; renewals do not. A command of the Coordination service whose epoch is above 0 is
+// sent without confirmation, because its client raises the epoch after a timeout, which rejects a late copy.
 //
 //   - Unix socket. Confirmation: The client answers two PINGs without canceling the call. With HTTP/1.1, the connection
 //     is still open. Both orders hold: However long the write or its cancellation is delayed.
@@ -65,10 +65,11 @@
 //     write on, or its cancellation had arrived, before the later call arrived.
 //
 // Over TCP, guard a write with a compare if a late copy could do harm. The condition for TCP also applies on a Unix
-// socket to a write whose PINGs took over 0.5 s twice, behind an intermediary that answers PINGs itself, and to a
+// socket behind an intermediary that answers PINGs itself, and to a
 // library that reports a timeout before it queues the cancellation.
 //
-// On a Unix socket, a frozen writer delays the other workers by 40 ms and a slow one by up to 1 s. It holds its share
+// On a Unix socket, a frozen writer delays the other workers by 40 ms and a slow one by up to 1 s, or up to
+// 3 s if its PINGs take over 0.5 s twice. It holds its share
 // of the window for 100 ms. A write whose client is silent for 3 s fails with `there is no connection available`, and
 // is not executed. The events of a worker that is behind its watches pause while it answers the PINGs.
 //
@@ -107,8 +108,9 @@
 //   - A delete of one key, or a Txn with several writes: Those of its keys, all ranges, and keys of those forms.
 //   - A range delete, LeaseRevoke, or a command of the Coordination service: All.
 //
-// One indirect effect is not covered: a put that removes a try-lock's lease can grant a group, and a range over only
-// the group's other names does not wait for that put.
+// A put that removes a try-lock's lease can also grant a group, under any names. So a range follows every put if it is
+// large, is part of a Txn, or has a limit, a filter or count_only. Any other range is read again after those puts if
+// its response has a key of those forms.
 //
 // A read at a past revision, and any call other than Range and Txn, follows all earlier writes. To learn a write's
 // outcome, read its key: the header revision of another read proves nothing.

@@ -21,8 +21,6 @@ type method struct {
 	isRepeatable bool
 	// isIndependent means that the calls do not wait for earlier writes.
 	isIndependent bool
-	// isFenced is that of batchrpc.Command.
-	isFenced bool
 	// isSerial selects the changeQueue.
 	isSerial bool
 	// convertError, if not nil, returns the client's error for a failed call.
@@ -32,9 +30,6 @@ type method struct {
 }
 
 func (m *method) isBatched() bool { return m.kind != 0 }
-
-// needsConfirmation reports whether a call may be sent only while its client is known to wait. See callOrder.
-func (m *method) needsConfirmation() bool { return !m.isRepeatable && !m.isFenced }
 
 // isEssential is true if a refusal would leave a lock held, or a worker without a lease, which can then do nothing.
 func (m *method) isEssential() bool {

@@ -69,8 +69,8 @@ func (r *relay) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 }
 
 // ConfirmClient implements rpc.Confirmer.
-func (r *relay) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
-	return rpc.ConfirmClient(flushQueue, r.ServerStream, task, skipsPing)
+func (r *relay) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
+	return rpc.ConfirmClient(flushQueue, r.ServerStream, task)
 }
 
 func (r *relay) Fail(flushQueue *rpc.FlushQueue, err error) {

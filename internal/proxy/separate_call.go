@@ -90,6 +90,11 @@ func (c *separateCall) getReservedBytes() int {
 }
 
 func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
+	if c.indirectCount != 0 {
+		// The response is passed on in chunks, so it cannot be checked first.
+		c.followIndirectConflict(flushQueue)
+		return
+	}
 	if c.proxy.lists.holdList(c) {
 		return
 	}

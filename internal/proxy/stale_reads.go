@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/proxy/route"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -62,6 +63,8 @@ func (c *forwardedCall) tryStaleRead(flushQueue *rpc.FlushQueue) (isStarted bool
 		return false
 	}
 	c.hasTriedStaleRead = true
+	c.conflictCount = 0
+	c.indirectCount = c.findIndirectConflict()
 	c.returnCredit(flushQueue)
 	go c.runStaleRead(method, flushQueue.GetExecutor())
 	return true
@@ -88,10 +91,10 @@ func (c *forwardedCall) runStaleRead(method *rpc.Method, executor rpc.Executor) 
 	var flushQueue rpc.FlushQueue
 	defer flushQueue.Flush()
 	switch {
-	case err == nil:
+	case err == nil && (c.indirectCount == 0 || !batchrpc.ListsContender(response)):
 		c.client.(rpc.Call).Reply(&flushQueue, response)
 		c.releaseCall(&flushQueue)
-	case isUnanswered(err):
+	case err == nil || isUnanswered(err):
 		c.releaseDedicatedCost()
 		executor.Post(rpc.FlusherFunc(c.admitCall))
 	default:

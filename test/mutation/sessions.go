@@ -88,7 +88,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its client is confirmed", "internal/proxy/call_order.go",
-		"p.isConfirmed = !c.method.needsConfirmation() ||", "p.isConfirmed = true ||",
+		"p.isConfirmed = !c.needsConfirmation() ||", "p.isConfirmed = true ||",
 		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{
@@ -113,7 +113,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"read passes a write that waits for its confirmation", "internal/proxy/call_order.go",
-		"if !c.method.needsConfirmation() && !o.hasCalls() {", "if !c.method.needsConfirmation() {",
+		"if !c.needsConfirmation() && !o.hasCalls() {", "if !c.needsConfirmation() {",
 		suite{packagePath: "./internal/proxy", testPattern: "ReadWaitsForUnconfirmedWrite"},
 	},
 	{

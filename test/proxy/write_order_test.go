@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -131,7 +132,10 @@ func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 		"put-dual-alpn": useGRPC(pb.KV_Put_FullMethodName, buildPut, "h2", "http/1.1"),
 		"unlock":        useGRPC("/v3lockpb.Lock/Unlock", func(leader *v3electionpb.LeaderKey) any { return &v3lockpb.UnlockRequest{Key: leader.Key} }, "h2"),
 		"proclaim":      useGRPC("/v3electionpb.Election/Proclaim", func(leader *v3electionpb.LeaderKey) any { return &v3electionpb.ProclaimRequest{Leader: leader} }, "h2"),
-		"resign":        useGRPC("/v3electionpb.Election/Resign", func(leader *v3electionpb.LeaderKey) any { return &v3electionpb.ResignRequest{Leader: leader} }, "h2"),
+		"no-epoch": useGRPC(coordinationpb.Coordination_Proclaim_FullMethodName, func(leader *v3electionpb.LeaderKey) any {
+			return &coordinationpb.ProclaimRequest{Key: leader.Key, Lease: leader.Lease, Token: leader.Rev}
+		}, "h2"),
+		"resign": useGRPC("/v3electionpb.Election/Resign", func(leader *v3electionpb.LeaderKey) any { return &v3electionpb.ResignRequest{Leader: leader} }, "h2"),
 		"json": func(socket net.Conn) func(context.Context, *v3electionpb.LeaderKey) error {
 			dial := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 			client := &http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: buildTLSConfig(), ForceAttemptHTTP2: true}}

@@ -315,7 +315,7 @@ func (s *stream) IsAbandoned() bool {
 }
 
 // ConfirmClient makes one round trip, because a simulated client sends its frames in order.
-func (s *stream) ConfirmClient(_ *rpc.FlushQueue, task rpc.Flusher, _ bool) bool {
+func (s *stream) ConfirmClient(_ *rpc.FlushQueue, task rpc.Flusher) bool {
 	if s.IsAbandoned() {
 		return false
 	}

@@ -56,6 +56,6 @@ func (c *innerWrite) NotifyAbandoned(canceler rpc.Canceler) { c.client.NotifyAba
 func (c *innerWrite) GetRemainingTime() (time.Duration, bool) { return rpc.GetRemainingTime(c.client) }
 
 // ConfirmClient implements rpc.Confirmer.
-func (c *innerWrite) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
-	return rpc.ConfirmClient(flushQueue, c.client, task, skipsPing)
+func (c *innerWrite) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
+	return rpc.ConfirmClient(flushQueue, c.client, task)
 }

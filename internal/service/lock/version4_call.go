@@ -48,10 +48,10 @@ type confirmedCall struct {
 	call rpc.Call
 }
 
-func (c *confirmedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
+func (c *confirmedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return rpc.ConfirmClient(flushQueue, c.call, task, skipsPing)
+	return rpc.ConfirmClient(flushQueue, c.call, task)
 }
 
 func (c *confirmedCall) completeCall(response []byte, err error) {

@@ -8,6 +8,7 @@ import (
 
 	pb "quorate/api/coordinationpb"
 	"quorate/internal/state/command"
+	"quorate/internal/wire"
 	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -20,26 +21,37 @@ type Command struct {
 	// AddsData subjects the command to the database quota, and lets an overloaded process refuse it first.
 	// Any other command frees a lock or resolves an unknown outcome.
 	AddsData bool
-	// IsFenced means that apply rejects a copy that arrives after its client has given up, so a proxy does
-	// not confirm it.
-	IsFenced bool
+	// EpochField is the number of the request's field epoch, or 0.
+	EpochField byte
+}
+
+const epochField, raisedEpochField = 3, 2
+
+// HasEpoch reports whether request names an epoch. Its client then raises the epoch after an unknown outcome, and apply
+// rejects a late copy. c may be nil.
+func (c *Command) HasEpoch(request []byte) bool {
+	if c == nil || c.EpochField == 0 {
+		return false
+	}
+	epoch, err := wire.DecodeInt(request, c.EpochField)
+	return err == nil && epoch != 0
 }
 
 // commands is indexed by command.Kind, which is also a command's Kind.
 // So that must be above KindNoOp and below KindLimit.
 var commands = [KindLimit]*Command{
-	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, IsFenced: true},
-	command.KindAcquireAll: {Method: pb.Coordination_AcquireAll_FullMethodName, AddsData: true, IsFenced: true},
-	command.KindAcquireAny: {Method: pb.Coordination_AcquireAny_FullMethodName, AddsData: true, IsFenced: true},
-	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, IsFenced: true},
-	command.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, IsFenced: true},
-	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, IsFenced: true},
+	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, EpochField: epochField},
+	command.KindAcquireAll: {Method: pb.Coordination_AcquireAll_FullMethodName, AddsData: true, EpochField: epochField},
+	command.KindAcquireAny: {Method: pb.Coordination_AcquireAny_FullMethodName, AddsData: true, EpochField: epochField},
+	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, EpochField: epochField},
+	command.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true, EpochField: epochField},
+	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, EpochField: epochField},
 	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
-	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, IsFenced: true},
+	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, EpochField: raisedEpochField},
 
 	command.KindSubmit:   {Method: pb.Coordination_Submit_FullMethodName, AddsData: true},
-	command.KindClaim:    {Method: pb.Coordination_Claim_FullMethodName, AddsData: true, IsFenced: true},
-	command.KindComplete: {Method: pb.Coordination_Complete_FullMethodName, IsFenced: true},
+	command.KindClaim:    {Method: pb.Coordination_Claim_FullMethodName, AddsData: true, EpochField: epochField},
+	command.KindComplete: {Method: pb.Coordination_Complete_FullMethodName, EpochField: epochField},
 	command.KindArrive:   {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
 	command.KindAdd:      {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
 

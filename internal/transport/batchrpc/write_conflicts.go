@@ -149,7 +149,8 @@ func (c *conflictIndex) recordWrite(request *Request, count uint64) writeFootpri
 }
 
 // FindConflict returns the number of writes up to the latest one that can still change the result of read, or 0.
-// Any request other than a KindRange or a KindReadTxn conflicts with every write.
+// Any request other than a KindRange or a KindReadTxn conflicts with every write. For a KindRange with
+// a range end, FindIndirectConflict applies too.
 func (s *Session) FindConflict(read Request) (writeCount uint64) {
 	if !s.HasUnsettledWrite() {
 		return 0
@@ -159,7 +160,7 @@ func (s *Session) FindConflict(read Request) (writeCount uint64) {
 	case KindRange:
 		var request wire.RangeRequest
 		if request.Decode(read.Body) == nil {
-			writeCount = s.findRangeConflict(request.Key, request.End, request.Revision)
+			writeCount = s.findRangeConflict(request.Key, request.End, request.Revision, isCompleteRange(&request))
 		}
 	case KindReadTxn:
 		txn := txnPool.Get().(*wire.TxnRequest)
@@ -177,28 +178,29 @@ func (s *Session) FindConflict(read Request) (writeCount uint64) {
 
 func (s *Session) findTxnConflict(txn *wire.TxnRequest) (writeCount uint64) {
 	for index := range txn.Compares {
-		writeCount = max(writeCount, s.findRangeConflict(txn.Compares[index].Key, txn.Compares[index].End, 0))
+		writeCount = max(writeCount, s.findRangeConflict(txn.Compares[index].Key, txn.Compares[index].End, 0, false))
 	}
 	for _, branch := range txn.GetBranches() {
 		for index := range branch {
 			if operation := &branch[index]; operation.Kind == wire.OperationTxn {
 				writeCount = max(writeCount, s.findTxnConflict(operation.Txn))
 			} else if read := &operation.Range; operation.Kind == wire.OperationRange {
-				writeCount = max(writeCount, s.findRangeConflict(read.Key, read.End, read.Revision))
+				writeCount = max(writeCount, s.findRangeConflict(read.Key, read.End, read.Revision, false))
 			}
 		}
 	}
 	return writeCount
 }
 
-func (s *Session) findRangeConflict(key, end []byte, revision int64) (writeCount uint64) {
+// findRangeConflict omits indirect conflicts if isComplete, which means that the response will reveal them.
+func (s *Session) findRangeConflict(key, end []byte, revision int64, isComplete bool) (writeCount uint64) {
 	switch {
 	case revision > 0:
 		// Any write can create that revision, and a compaction can remove it.
 		return s.startedCount.Load()
-	case len(end) > 0:
+	case len(end) > 0 && isComplete:
 		return s.scanWrites(key, end)
-	case isCoordinationKey(key):
+	case len(end) > 0 || isCoordinationKey(key):
 		return s.conflicts.anyKeyCount.Load()
 	}
 	return max(s.conflicts.allKeysCount.Load(), s.conflicts.getKeySlot(key).Load())

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/command"
@@ -99,6 +100,31 @@ func TestEveryReadFollowsInheritedWrites(t *testing.T) {
 		count := session.FindConflict(buildRequest(t, KindRange, read))
 		if _, isNumbered := session.GetWriteNumber(count, 0); count != 1 || isNumbered {
 			t.Errorf("%v follows %d writes, and isNumbered is %t; expected 1 and false", read, count, isNumbered)
+		}
+	}
+}
+
+func TestOnlyRangeThatHidesOrListsContendersFollowsPutOfOtherName(t *testing.T) {
+	session := newUnconnectedSession()
+	session.StartWrite(new(rpc.FlushQueue), buildRequest(t, KindPut, &pb.PutRequest{Key: []byte("a")}), &ignoringHandler{})
+	for request, expectedCount := range map[*pb.RangeRequest]uint64{
+		{}: 0, {KeysOnly: true}: 0, {Limit: 1}: 1, {CountOnly: true}: 1, {MinModRevision: 1}: 1, {MaxModRevision: 1}: 1,
+		{MinCreateRevision: 1}: 1, {MaxCreateRevision: 1}: 1,
+	} {
+		request.Key = []byte("b/")
+		request.RangeEnd = []byte("b0")
+		if count := session.FindConflict(buildRequest(t, KindRange, request)); count != expectedCount {
+			t.Errorf("%v follows %d writes, expected %d", request, count, expectedCount)
+		}
+	}
+	compare := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("b/"), RangeEnd: []byte("b0")}}}
+	if count := session.FindConflict(buildRequest(t, KindReadTxn, compare)); count != 1 {
+		t.Errorf("a compare of a range follows %d writes, expected 1", count)
+	}
+	for key, isExpected := range map[string]bool{"b/1f": true, "b/items/x": true, "b/data": false} {
+		response := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("b-")}, {Key: []byte(key), Version: 1}}}
+		if ListsContender(testutil.RequireResult(proto.Marshal(response))(t)) != isExpected {
+			t.Errorf("ListsContender is %t for the key %q, expected %t", !isExpected, key, isExpected)
 		}
 	}
 }

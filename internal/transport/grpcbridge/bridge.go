@@ -217,9 +217,9 @@ func (c *bridgedCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 func (c *bridgedCall) IsAbandoned() bool { return isContextAbandoned(c.ctx) }
 
 // ConfirmClient implements rpc.Confirmer. An HTTP/1.1 request has only the check of IsAbandoned.
-func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
+func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
 	confirmer := rpc.GetConfirmer(getOrigin(c.ctx))
-	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task, skipsPing)
+	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task)
 }
 
 // GetContext implements rpc.NotifyClientWait.

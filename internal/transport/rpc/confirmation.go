@@ -21,15 +21,15 @@ const (
 type Confirmer interface {
 	// ConfirmClient defers task once the connection has ended, or has delivered all that the client had queued by now.
 	// If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
-	// Over TCP, or if skipsPing, it covers only the input that has arrived.
+	// Over TCP it covers only the input that has arrived.
 	// It returns false, and drops task, if the call has ended or its transport cannot confirm it.
-	ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool)
+	ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool)
 }
 
 // ConfirmClient calls that of info, if it is a Confirmer.
-func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher, skipsPing bool) (isStarted bool) {
+func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher) (isStarted bool) {
 	confirmer, canConfirm := info.(Confirmer)
-	return canConfirm && confirmer.ConfirmClient(flushQueue, task, skipsPing)
+	return canConfirm && confirmer.ConfirmClient(flushQueue, task)
 }
 
 // IsInputDrained reports whether info is a gRPC call whose connection has delivered all input that has arrived.
@@ -83,7 +83,7 @@ type confirmation struct {
 }
 
 // ConfirmClient implements Confirmer.
-func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool) {
+func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -91,7 +91,7 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing b
 	switch {
 	case s.isRemoved:
 		return false
-	case isUnixSocket && !skipsPing:
+	case isUnixSocket:
 		c.awaitPingsLocked(flushQueue, task)
 	default:
 		c.confirmations.unread = append(c.confirmations.unread, task)

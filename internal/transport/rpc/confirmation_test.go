@@ -38,7 +38,7 @@ func checkTCPConfirmation(t *testing.T, isDeferred bool) {
 				call.Reply(flushQueue, nil)
 			})
 			confirmCall := FlusherFunc(func(flushQueue *FlushQueue) {
-				if IsInputDrained(flushQueue, call) || !ConfirmClient(flushQueue, call, finishCall, false) {
+				if IsInputDrained(flushQueue, call) || !ConfirmClient(flushQueue, call, finishCall) {
 					finishCall(flushQueue)
 				}
 			})
@@ -94,7 +94,7 @@ func TestBlockedResponseEndsDuringConfirmation(t *testing.T) {
 }
 
 func replyDuringConfirmation(flushQueue *FlushQueue, call Call, _ []byte) {
-	ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}), false)
+	ConfirmClient(flushQueue, call, FlusherFunc(func(*FlushQueue) {}))
 	call.Reply(flushQueue, nil)
 }
 

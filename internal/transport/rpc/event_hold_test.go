@@ -38,7 +38,7 @@ func startLaggingWatcher(t *testing.T, confirmationCount int) *rawPeer {
 		confirmCall = func(flushQueue *FlushQueue) {
 			if confirmationCount > 0 {
 				confirmationCount--
-				ConfirmClient(flushQueue, call, confirmCall, false)
+				ConfirmClient(flushQueue, call, confirmCall)
 			}
 		}
 		confirmCall(flushQueue)
