@@ -103,7 +103,7 @@ type Client struct {
 
 	// mutex also guards the mutable state of all sessions and locks, so renewals and deadlines wait for it. It is never
 	// held during a request, or during a method of a caller's context or error: those can call the client.
-	mutex sync.Mutex
+	mutex gatedMutex
 	// sessions is nil after Close.
 	sessions          map[*Session]struct{}
 	leases            leasePool
@@ -138,6 +138,7 @@ func New(config Config) (*Client, error) {
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.releasesAtExit = config.ReleasesAtExit
+	c.mutex.gate = make(chan struct{}, maxMutexWaiterCount)
 	c.proclaimSlots = semaphore.NewWeighted(maxProclaimCount)
 	c.watcher = contenderWatcher{
 		client: c, watches: map[int64]*contenderWatch{}, idleWatchIDs: map[watchedKey]int64{},

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -51,10 +50,7 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 	}
 	defer c.proclaimSlots.Release(1)
 	ctx = s.cluster.bindContext(ctx)
-	before, err := c.rawKV.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(l.Key), CountOnly: true})
-	if err != nil {
-		return err
-	}
+	sinceRevision := s.cluster.highestRevision.Load()
 	send := func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
 			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
@@ -74,8 +70,9 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 		}
 		sleepUnlessDone(ctx, delay)
 		isApplied := false
-		if err = s.raiseEpoch(ctx); err == nil {
-			isApplied, err = c.findVersion(ctx, []byte(l.Key), before.Header.Revision, hasValue)
+		err := s.raiseEpoch(ctx)
+		if err == nil {
+			isApplied, err = c.findVersion(ctx, []byte(l.Key), sinceRevision, hasValue)
 		}
 		if err != nil {
 			return newOutcomeError(cmp.Or(ctx.Err(), unansweredErr), err)
