@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -278,5 +279,33 @@ func TestPermittedFailuresAreCountedWithoutViolation(t *testing.T) {
 				t.Fatalf("expected the losses to be charged to the server:\n%s", result.FormatSummary())
 			}
 		})
+	}
+}
+
+func TestExpiryDuringCutOffOfPresenceWatchIsSeen(t *testing.T) {
+	t.Parallel()
+	fault := tamperResponses(func(_ int, response *pb.WatchResponse) {
+		if slices.ContainsFunc(response.Events, func(event *mvccpb.Event) bool {
+			return event.Type == mvccpb.Event_DELETE && bytes.Contains(event.Kv.Key, []byte("/worker/"))
+		}) {
+			response.Events, response.Canceled, response.CompactRevision = nil, true, 2
+		}
+	})
+	replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	options := newOptions(fault.startProxy(t, replica.ClientAddress))
+	options.Duration = cluster.Timeout
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := errors.New("no host was lost")
+	workload := newFleetWith(func(c *fleet.Config) {
+		c.Scale, c.TTL = 0.004, 2*time.Second
+		c.InjectFaults = func(ctx context.Context, loseHosts func(context.Context) error) {
+			err = loseHosts(ctx)
+			cancel()
+		}
+	})
+	result := testutil.RequireResult(driver.RunWorkload(ctx, "test", options, workload))(t)
+	if err != nil || result.GetCount(report.WatchCutoffs) == 0 {
+		t.Fatalf("the loss of hosts returned %v, expected nil after a cut-off:\n%s", err, result.FormatSummary())
 	}
 }

@@ -15,15 +15,11 @@ func (f *fleet) loseHosts(ctx context.Context) error {
 	f.visitShards(func(s *fleetShard) { abandoned[s.Index] = s.loseHosts() })
 	timeout := f.leaseTTL + f.ExpiryTolerance + driver.SetupTimeout
 	remainingCount := f.run.WaitUntilZero(ctx, timeout, func(shard *driver.Shard) int {
-		leases := abandoned[shard.Index]
-		for len(leases) > 0 && leases[len(leases)-1].hasEnded() {
-			leases = leases[:len(leases)-1]
-		}
-		abandoned[shard.Index] = leases
-		return len(leases)
+		abandoned[shard.Index] = slices.DeleteFunc(abandoned[shard.Index], (*lease).hasEnded)
+		return len(abandoned[shard.Index])
 	})
 	if remainingCount > 0 {
-		return fmt.Errorf("up to %d leases of the lost hosts were not seen to expire", remainingCount)
+		return fmt.Errorf("%d leases of the lost hosts were not seen to expire", remainingCount)
 	}
 	return nil
 }

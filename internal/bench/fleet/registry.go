@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"time"
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
@@ -65,6 +67,32 @@ func (r *registry) HandleOpen(stream *driver.Stream) {
 	stream.Send(codec.AppendWatchCreate(nil, codec.NewPrefixRange(r.prefix), startRevision, 0))
 }
 
+// findEndedLeases follows the creation of a watch that resumes no earlier one, and so lacks the deletions since a cut-off.
+func (r *registry) findEndedLeases() {
+	s := r.shard
+	unlisted := maps.Clone(r.leases)
+	maps.DeleteFunc(unlisted, func(_ int, l *lease) bool { return l.state == leaseStarting })
+	if len(unlisted) == 0 {
+		return
+	}
+	request := codec.AppendRange(nil, codec.NewPrefixRange(r.prefix))
+	r.link.SendUntilSuccess(driver.Range, request, nil, func(message []byte, _ time.Duration) {
+		if !s.CheckDecoding(s.Response.DecodeRange(message)) {
+			return
+		}
+		for _, listed := range s.Response.KeyValues {
+			if serial, isValid := codec.ParseKey(listed.Key, r.prefix); isValid {
+				delete(unlisted, serial)
+			}
+		}
+		for _, l := range unlisted {
+			if !l.hasEnded() {
+				l.handleEnd()
+			}
+		}
+	})
+}
+
 func (r *registry) HandleMessage(message []byte) {
 	s := r.shard
 	var response codec.WatchResponse
@@ -79,6 +107,7 @@ func (r *registry) HandleMessage(message []byte) {
 	}
 	if response.IsCreated && r.revision == 0 {
 		r.revision = response.Revision
+		r.findEndedLeases()
 	}
 	var event codec.Event
 	for events := response.Events; s.ReadEvent(&event, &events); {
