@@ -219,7 +219,8 @@ func (r *replay) checkSubmission(call *Call, request *pb.SubmitRequest, maxRevis
 func (r *replay) checkCompletion(call *Call, request *pb.CompleteRequest, maxRevision int64) {
 	revision := r.completionRevisions[request.Token]
 	response, _ := call.Response.(*pb.CompleteResponse)
-	if !call.isEffectValid(revision, maxRevision) {
+	mayReportWorker := response.GetContender() != nil && revision <= r.MaxVersion5Revision
+	if !call.isEffectValid(revision, maxRevision) && (!mayReportWorker || !call.isEffectValid(revision+1, maxRevision)) {
 		r.report(checkerJobs, "the claim of %v was completed at revision %d (0 is never)", call, revision)
 	}
 	if response == nil && revision != 0 {

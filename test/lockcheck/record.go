@@ -78,6 +78,8 @@ type Record struct {
 	Holds []Hold
 	// WorkerStops has the last job of each worker of package client.
 	WorkerStops []WorkerStop
+	// MaxVersion5Revision bounds the revisions of cluster version 5, in which a completion reports its next worker's.
+	MaxVersion5Revision int64
 }
 
 // WorkerStop says that the worker which had the claim with Token was not told to stop before Time.
