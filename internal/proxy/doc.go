@@ -90,6 +90,8 @@
 //   - Its response was lost, and the unanswered outcomes exceed their limit: 1 MiB per proxy, 32 MiB per user, 64 MiB
 //     in all.
 //   - Its connection fails while the proxy's session ends: 10 minutes without a write.
+//   - Its response was lost while a later write ended the session, which another proxy of the machine with the same port
+//     or socket path had fenced by its start.
 //
 // If an upstream fails in the middle of a write's large response, the client's stream is reset. gRPC for Go reports
 // Internal, without the text `quorate: the request was applied`.

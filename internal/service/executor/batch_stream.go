@@ -141,7 +141,7 @@ func (s *batchStream) respondToCommand(flushQueue *rpc.FlushQueue, c *pendingCom
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
 		s.respondWithForm(flushQueue, &c.request, batchrpc.FormRetry)
 	case fsm.ErrUnknownSession:
-		s.respondWithForm(flushQueue, &c.request, batchrpc.FormUnknownSession)
+		s.reportEndedSession(flushQueue, &c.request)
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
 		s.failRequest(flushQueue, &c.request, node.ConvertError(err))
 	default:
@@ -173,6 +173,12 @@ func (s *batchStream) sendResponse(flushQueue *rpc.FlushQueue, r *request, respo
 // respondWithForm sends a response that has no body.
 func (s *batchStream) respondWithForm(flushQueue *rpc.FlushQueue, r *request, form batchrpc.Form) {
 	s.sendResponse(flushQueue, r, batchrpc.Response{Form: form})
+}
+
+// reportEndedSession also says whether the proxy can send the write in another session, although it has sent it twice.
+func (s *batchStream) reportEndedSession(flushQueue *rpc.FlushQueue, r *request) {
+	isNeverExecuted := s.executor.node.Machine.GetSessions().HasEndedBefore(r.Number)
+	s.sendResponse(flushQueue, r, batchrpc.NewUnknownSessionResponse(isNeverExecuted))
 }
 
 func (s *batchStream) observeFailure(flushQueue *rpc.FlushQueue, r *request, err error) {

@@ -104,7 +104,7 @@ func (e *Executor) tryRefuse(
 	case hasValidSecret && e.node.Machine.GetSessions().HasSession(c.getLoggedNumber()):
 		e.deferCommand(flushQueue, c.Caller, &groupedWaiter{command: *c}, fsm.Write{}, e.buildRefusal(c, err))
 	case current == access.StateConfirmed:
-		c.stream.respondWithForm(flushQueue, &c.request, batchrpc.FormUnknownSession)
+		c.stream.reportEndedSession(flushQueue, &c.request)
 	default:
 		return false
 	}

@@ -98,6 +98,7 @@ func (t *Table) AdmitWriter(s *Session, userName []byte) bool {
 	g := t.groups[s.name]
 	fence := g.fences[string(userName)]
 	if s.id < fence {
+		t.recordFencedSession(s)
 		t.removeSession(s)
 	} else if s.firstID > fence {
 		t.raiseFence(g, string(userName), s.firstID)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/testutil"
+	"quorate/internal/wire"
 )
 
 func copyTable(t *testing.T, table *Table) *Table {
@@ -75,4 +76,28 @@ func FuzzRestoreRuns(f *testing.F) {
 			t.Fatal("the encoding changes in a second snapshot")
 		}
 	})
+}
+
+func TestFencedSessionTellsWhichWritesWereNeverExecuted(t *testing.T) {
+	const secret = 7
+	table := NewTable()
+	id := table.RegisterRun(Run{}, HashSecret(Name{}, secret), "user", 0)
+	table.RecordOutcome(table.findByID(id), wire.WriteNumber{SessionID: id}, []byte{0}, 0)
+	table.RegisterRun(Run{}, 2, "user", 0)
+	next := wire.WriteNumber{SessionID: id, Secret: secret, Sequence: 1}
+	if table.HasEndedBefore(next) {
+		t.Error("HasEndedBefore is true while the session exists")
+	}
+	requireAdmission(t, table, id, "user", false)
+	for number, expected := range map[wire.WriteNumber]bool{
+		next: true,
+		{SessionID: id, Secret: secret, Sequence: 2}:     true,
+		{SessionID: id, Secret: secret, Sequence: 0}:     false,
+		{SessionID: id, Secret: secret + 1, Sequence: 1}: false,
+		{SessionID: id + 1, Secret: secret, Sequence: 1}: false,
+	} {
+		if table.HasEndedBefore(number) != expected {
+			t.Errorf("HasEndedBefore(%+v) is %t, expected %t", number, !expected, expected)
+		}
+	}
 }

@@ -66,6 +66,8 @@ type Table struct {
 	// and do not count in outcomeBytes.
 	clientSessions map[uint64]*Session
 	clientAccount  account
+	// fencedSessions has the latest sessions that AdmitWriter has ended. mutex guards it.
+	fencedSessions []fencedSession
 	// hash is the sum of secret × (nextSequence + 1) + id over the sessions, and of all fences.
 	hash uint64
 }

@@ -28,6 +28,7 @@ const (
 	// FormRetry means that this copy of the request has no known outcome.
 	FormRetry
 	// FormUnknownSession means that apply did not execute this copy, because its session has ended.
+	// A body that is not empty means that no other copy was executed either. Release 0.5 sends none, and ignores it.
 	FormUnknownSession
 	// FormSeparate means that the response is too large for the stream. A read must be sent again as
 	// a call of its own. For a write, the body is the request of FetchMethod.
@@ -79,6 +80,14 @@ func NewOverloadedResponse() Response { return Response{Form: FormError, Body: o
 // IsOverloaded reports whether r equals NewOverloadedResponse.
 func (r *Response) IsOverloaded() bool {
 	return r.Form == FormError && bytes.Equal(r.Body, overloadedBody)
+}
+
+// NewUnknownSessionResponse returns a FormUnknownSession. isNeverExecuted is the result of session.Table.HasEndedBefore.
+func NewUnknownSessionResponse(isNeverExecuted bool) Response {
+	if isNeverExecuted {
+		return Response{Form: FormUnknownSession, Body: []byte{1}}
+	}
+	return Response{Form: FormUnknownSession}
 }
 
 // NewErrorResponse returns the FormError of err.

@@ -262,7 +262,7 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID || c.number.Secret != write.secret:
-	case response.Form == FormUnknownSession && write.copyCount > 1:
+	case response.Form == FormUnknownSession && write.copyCount > 1 && len(response.Body) == 0:
 		handlers, response = write.settleLocked(handlers, &outcomeUnknown), &outcomeUnknown
 	case response.Form == FormRetry:
 		if c.generation == s.generation {
@@ -282,7 +282,7 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 	s.finishUpdate(flushQueue, handlers, response)
 }
 
-// endRegistrationLocked handles the end of the session, which apply reported for the only copy of refused. Apply then
+// endRegistrationLocked handles the end of the session, which apply reported for every copy of refused. Apply then
 // never reached its number, so neither it nor any later write was executed, and they start over in the next
 // session. Earlier writes wait for their own responses.
 func (s *Session) endRegistrationLocked(refused *Write) {
