@@ -156,6 +156,33 @@ func TestCompactionResponseHasHighestRevisionOnlyForGRPCProxy(t *testing.T) {
 	}
 }
 
+// requireCompactionHeaderOfEtcd uses grpc-go's stubs with the options of grpc-proxy, and with the metadata of ctx.
+func requireCompactionHeaderOfEtcd(ctx context.Context, t *testing.T) {
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	stock := c.NewClient()
+	revision := testutil.RequireResult(stock.Put(ctx, "jobs/a", ""))(t).Header.Revision
+	testutil.RequireResult(stock.Compact(ctx, revision))(t)
+	creation := &etcdserverpb.WatchCreateRequest{Key: []byte("jobs/a"), StartRevision: revision - 1, PrevKv: true, ProgressNotify: true}
+	stream := testutil.RequireResult(etcdserverpb.NewWatchClient(openReplicaConnection(t, c, "")).Watch(ctx))(t)
+	testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
+	testutil.RequireResult(stream.Recv())(t)
+	if response := testutil.RequireResult(stream.Recv())(t); response.CompactRevision != revision || response.Header.Revision != 0 {
+		t.Errorf("the second response is %v, expected compact_revision %d and header revision 0", response, revision)
+	}
+}
+
+func TestStubsWithOptionsOfGRPCProxyGetCompactionHeaderOfEtcd(t *testing.T) {
+	t.Parallel()
+	requireCompactionHeaderOfEtcd(testutil.NewContext(t), t)
+}
+
+// Such a request equals one of grpc-proxy. See journal/stubs-taken-for-grpc-proxy.md.
+func TestKnownIssueStubsWithCompressorAreTakenForGRPCProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	requireCompactionHeaderOfEtcd(metadata.AppendToOutgoingContext(testutil.NewContext(t), "grpc-accept-encoding", "gzip"), t)
+}
+
 const otherUserAgent = "grpc-java-netty/1.70.0"
 
 // openReplicaConnection returns a connection whose user agent starts with userAgent, or is that of grpc-go if it is empty.
@@ -170,7 +197,9 @@ func openReplicaConnection(t *testing.T, c *cluster.Cluster, userAgent string) *
 }
 
 func sendWatchCreation(t *testing.T, connection *grpc.ClientConn, creation *etcdserverpb.WatchCreateRequest) etcdserverpb.Watch_WatchClient {
-	stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(testutil.NewContext(t)))(t)
+	// A program with a registered compressor sends that header, as grpc-proxy does.
+	ctx := metadata.AppendToOutgoingContext(testutil.NewContext(t), "grpc-accept-encoding", "gzip")
+	stream := testutil.RequireResult(etcdserverpb.NewWatchClient(connection).Watch(ctx))(t)
 	testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}}))
 	return stream
 }

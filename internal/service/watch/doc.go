@@ -52,7 +52,8 @@
 //
 // A response with compact_revision reports no position: its header.revision is 0, or 2^63 - 2 behind grpc-proxy. A
 // server takes for grpc-proxy any watch from grpc-go that has only prev_kv and progress_notify set, and lacks the
-// client-api-version metadata of etcd's Go client.
+// client-api-version metadata of etcd's Go client. From grpc-go 1.71 on, its program must also have registered a
+// compressor, as etcd's has.
 //
 // If a stream ends inside a response, grpc-go reports Internal instead of Unavailable. That is a known issue: resume
 // after either.

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"math"
 	"strings"
 
@@ -24,7 +25,20 @@ func (s *stream) isGRPCProxyRequest(r *request) bool {
 	return r.selector.HasPrevious && r.needsNotices && !r.allowsFragments && !r.selector.ExcludesPut && !r.selector.ExcludesDelete &&
 		r.id == 0 && r.startRevision >= 0 && s.feed == nil &&
 		!s.transport.HasMetadata(rpctypes.MetadataClientAPIVersionKey) && !rpc.RequiresLeader(s.transport) &&
-		strings.HasPrefix(s.transport.GetMetadata(rpc.UserAgentKey), "grpc-go/")
+		canBeEtcdProgram(s.transport)
+}
+
+// canBeEtcdProgram reports whether the gRPC library of a call can be that of the program etcd, which includes grpc-proxy.
+// Each release of etcd with grpc-go 1.71 or later registers gzip. An older one need not announce a decompressor.
+func canBeEtcdProgram(info rpc.CallInfo) bool {
+	const firstAnnouncingMinorVersion = 71
+	version, isGo := strings.CutPrefix(info.GetMetadata(rpc.UserAgentKey), "grpc-go/")
+	if !isGo {
+		return false
+	}
+	var minorVersion int
+	_, err := fmt.Sscanf(version, "1.%d", &minorVersion)
+	return err != nil || minorVersion < firstAnnouncingMinorVersion || rpc.AcceptsCompression(info)
 }
 
 // refuseAsCompacted answers r as a watch that is cut off before its first revision. grpc-proxy relays no other end of a watch.

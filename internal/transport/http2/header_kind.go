@@ -25,6 +25,7 @@ const (
 	HeaderMessage
 	HeaderStatusDetails
 	HeaderUserAgent
+	HeaderAcceptEncoding
 	// HeaderMethod and the following kinds are pseudo-headers.
 	HeaderMethod
 	HeaderScheme
@@ -116,7 +117,9 @@ func ClassifyHeader(name string) HeaderKind {
 		return HeaderStatusDetails
 	case "user-agent":
 		return HeaderUserAgent
-	case "te", "grpc-accept-encoding", "accept-encoding", "grpc-message-type":
+	case "grpc-accept-encoding":
+		return HeaderAcceptEncoding
+	case "te", "accept-encoding", "grpc-message-type":
 		return HeaderIgnored
 	}
 	if strings.HasPrefix(name, ":") {

@@ -126,6 +126,8 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 			s.authority = field.Value
 		case http2.HeaderUserAgent:
 			s.userAgent = field.Value
+		case http2.HeaderAcceptEncoding:
+			s.acceptsCompression = true
 		case http2.HeaderMethod:
 			method = field.Value
 		case http2.HeaderPath:

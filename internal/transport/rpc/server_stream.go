@@ -116,6 +116,12 @@ func (s *stream) GetMetadata(key string) string {
 	return ""
 }
 
+// AcceptsCompression reports whether info is a gRPC call whose client has announced a decompressor.
+func AcceptsCompression(info CallInfo) bool {
+	s, isNative := info.(*stream)
+	return isNative && s.acceptsCompression
+}
+
 // HasMetadata implements CallInfo.
 func (s *stream) HasMetadata(key string) bool {
 	return slices.ContainsFunc(s.metadata, func(field *http2.HeaderField) bool { return field.Name == key })

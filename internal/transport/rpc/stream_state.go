@@ -18,10 +18,12 @@ type stream struct {
 	isUnary bool
 	// isPlainHTTP is true for the stream of an httpExchange, which has no messages and no trailers.
 	isPlainHTTP bool
-	deadline    time.Duration
-	metadata    []*http2.HeaderField
-	authority   string
-	userAgent   string
+	// acceptsCompression is true if the request has the header grpc-accept-encoding.
+	acceptsCompression bool
+	deadline           time.Duration
+	metadata           []*http2.HeaderField
+	authority          string
+	userAgent          string
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 
