@@ -21,9 +21,11 @@ func delayCancellation(
 		}
 		cancel(context.Cause(parent))
 	})
-	return delayedContext{ctx, parent}, func() {
+	doneCtx, cancelDone := context.WithCancel(ctx)
+	return delayedContext{Context: ctx, parent: parent, doneCtx: doneCtx}, func() {
 		stop()
 		cancel(nil)
+		cancelDone()
 	}
 }
 
@@ -31,6 +33,16 @@ func delayCancellation(
 type delayedContext struct {
 	context.Context
 	parent context.Context
+	// doneCtx ends with Context. Package context bypasses Err for the children of a context that has the Done channel
+	// of Context itself.
+	doneCtx context.Context
+}
+
+func (c delayedContext) Done() <-chan struct{} { return c.doneCtx.Done() }
+
+// AfterFunc saves each child a goroutine.
+func (c delayedContext) AfterFunc(run func()) (stop func() bool) {
+	return context.AfterFunc(c.doneCtx, run)
 }
 
 func (c delayedContext) Err() error {

@@ -155,3 +155,13 @@ func TestCallsEndWithContextWhoseCauseIsClusterChange(t *testing.T) {
 	requireErrorIs(t, err, client.ErrClusterChanged)
 	requireErrorIs(t, f.store.Barrier(f.name, 1).Wait(ctx, "only", 0), client.ErrClusterChanged)
 }
+
+func TestTransferReportsItsDeadline(t *testing.T) {
+	t.Parallel()
+	f, _ := newInterruptingFixture(t, coordinationpb.Coordination_Transfer_FullMethodName)
+	lock := f.acquireLock("job")
+	successor := clientv3.LeaseID(grantLease(t, f.stock))
+	ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+	defer cancel()
+	requireErrorIs(t, lock.Transfer(ctx, successor), context.DeadlineExceeded)
+}
