@@ -201,8 +201,12 @@ func requireOriginBehindTwoProxies(t *testing.T, r *podRunner) {
 func TestBackupUnitKeepsTheNewestBackups(t *testing.T) {
 	t.Parallel()
 	c, directory := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
-	for day := range 24 {
-		writeFile(t, fmt.Sprintf("%s/200001%02dT000000Z.quorate", directory, day+1), "")
+	// The clock is behind that of all earlier backups.
+	for day := range 15 {
+		writeFile(t, fmt.Sprintf("%s/299901%02dT000000Z.quorate", directory, day+1), "")
+	}
+	for index := range 9 {
+		writeFile(t, fmt.Sprintf("%s/backup-%d-29990201T000000Z.quorate", directory, index+2), "")
 	}
 	script := []string{fmt.Sprintf(`cd %s; ln -s "$0" quorate; export PATH=$PWD:$PATH QUORATE_ENDPOINTS=%s`, directory, c.GetEndpoints()[0])}
 	unit := testutil.RequireResult(os.ReadFile("../../deploy/quorate-backup.service"))(t)
@@ -211,8 +215,9 @@ func TestBackupUnitKeepsTheNewestBackups(t *testing.T) {
 	}
 	requireCommand(t, []string{"sh", "-ec", strings.Join(script, "\n")})
 	paths := testutil.RequireResult(filepath.Glob(directory + "/*.quorate"))(t)
-	if len(paths) != 24 || filepath.Base(paths[0]) != "20000102T000000Z.quorate" {
+	if len(paths) != 24 || filepath.Base(paths[0]) != "29990102T000000Z.quorate" {
 		t.Fatalf("backups are %q, expected the newest 24", paths)
 	}
-	requireCommand(t, nil, "snapshot", "inspect", paths[23])
+	newPaths := testutil.RequireResult(filepath.Glob(directory + "/backup-11-*"))(t)
+	requireCommand(t, nil, append([]string{"snapshot", "inspect"}, newPaths...)...)
 }
