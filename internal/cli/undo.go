@@ -22,7 +22,7 @@ const maxTerminalRowCount = 10
 
 type undoOptions struct {
 	*connectionOptions
-	isConfirmed, shouldOverwrite, isForced bool
+	isConfirmed, shouldOverwrite, isForced, submitsItems bool
 	// The changes from firstRevision through lastRevision are undone.
 	firstRevision, lastRevision int64
 }
@@ -48,8 +48,14 @@ func newUndoCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.isConfirmed, "yes", false, "write without asking")
 	command.Flags().BoolVar(&options.shouldOverwrite, "overwrite", false, "also undo all later changes")
 	command.Flags().BoolVar(&options.isForced, "force", false, "also write the keys for which a concurrent change cannot be ruled out")
+	command.Flags().BoolVar(&options.submitsItems, "submit-items", false,
+		"submit the deleted items of queues again, also completed ones, in key order and with the default priority and limits")
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// An unset shell variable must not revert the whole store.
+		if arguments[0] == "" {
+			return errors.New("PREFIX is empty: name the prefix to put back")
+		}
 		if err := options.parseRevisions(arguments[1]); err != nil {
 			return err
 		}
@@ -84,7 +90,11 @@ func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, pref
 	if o.lastRevision > current.Header.Revision {
 		return fmt.Errorf("revision %d does not exist: the current one is %d", o.lastRevision, current.Header.Revision)
 	}
-	directory, err := openUndoDirectory(fmt.Sprintf("%x %q %d %d %t", current.Header.ClusterId, prefix, o.firstRevision, o.lastRevision, o.shouldOverwrite))
+	description := fmt.Sprintf("%x %q %d %d %t", current.Header.ClusterId, prefix, o.firstRevision, o.lastRevision, o.shouldOverwrite)
+	if o.submitsItems {
+		description += " items"
+	}
+	directory, err := openUndoDirectory(description)
 	if err != nil {
 		return err
 	}
@@ -97,7 +107,7 @@ func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, pref
 	} else if o.shouldOverwrite {
 		o.lastRevision = current.Header.Revision
 	}
-	plan := &undoPlan{connectionOptions: o.connectionOptions, store: store, prefix: prefix, directory: directory}
+	plan := &undoPlan{connectionOptions: o.connectionOptions, store: store, prefix: prefix, directory: directory, submitsItems: o.submitsItems}
 	if plan.file, err = directory.openSteps(); err != nil {
 		return err
 	}
@@ -128,7 +138,19 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%d keys to restore, %d to revert and %d to delete; keeping %d that changed later (see --overwrite) and %d with a lease\n",
 		counts[actionRestore], counts[actionRevert], counts[actionDelete], counts[actionKeepChanged], counts[actionKeepLeased])
+	if counts[actionSubmit] > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "%d items to submit again\n", counts[actionSubmit])
+	}
+	var omissionErr error
+	if counts[actionOmitItem] > 0 {
+		omissionErr = fmt.Errorf("%d keys are listed as %s and not written, because a put cannot restore an item of a queue. "+
+			"--submit-items submits those that are absent, also completed ones, in key order and with the default priority and limits",
+			counts[actionOmitItem], actionOmitItem)
+	}
 	if plan.stepCount == 0 && !plan.directory.hasSteps {
+		if omissionErr != nil {
+			return omissionErr
+		}
 		return reportFailure(command, exitConditionFailed, "nothing written: every key is kept")
 	}
 	if plan.stepCount > 0 && !o.isConfirmed && !askForConfirmation(command) {
@@ -158,7 +180,7 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 			"Delete those that must not exist:\n\t%s", len(uncertainKeys), strings.Join(uncertainKeys, "\n\t")), plan.directory.removeSteps())
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "wrote %d keys; %d had been written since the preview\n", writtenCount, plan.stepCount-writtenCount)
-	return plan.directory.removeSteps()
+	return errors.Join(omissionErr, plan.directory.removeSteps())
 }
 
 // printPreview builds plan, and returns the number of keys of each action.

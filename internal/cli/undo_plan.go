@@ -11,8 +11,10 @@ import (
 	"math"
 	"os"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"quorate/client"
@@ -28,7 +30,15 @@ const (
 	actionKeepChanged undoAction = "keep-changed"
 	// A key with a lease belongs to a process. Restoring or deleting that of a lock would give the lock a second holder.
 	actionKeepLeased undoAction = "keep-leased"
+	// actionSubmit restores a deleted item of a queue.
+	actionSubmit undoAction = "submit"
+	// actionOmitItem leaves out a key that was an item on only one side of the undone revisions, which no put changes.
+	actionOmitItem undoAction = "omit-item"
 )
+
+func (a undoAction) isWrite() bool {
+	return a != actionKeepChanged && a != actionKeepLeased && a != actionOmitItem
+}
 
 // undoPlan holds the writes that undo a range of revisions.
 type undoPlan struct {
@@ -37,6 +47,8 @@ type undoPlan struct {
 	prefix    string
 	directory *undoDirectory
 	history   *undoHistory
+	// submitsItems chooses actionSubmit for the deleted items.
+	submitsItems bool
 	// hasHistoryGap means that the changes since an interrupted run have been compacted.
 	hasHistoryGap bool
 	// file holds stepCount steps.
@@ -69,7 +81,7 @@ func (p *undoPlan) loadSteps(ctx context.Context, reportKey func(undoAction, []b
 	}
 	return p.visitSteps(ctx, func(step *mvccpb.KeyValue) {
 		action := p.getStepAction(step)
-		if reportKey(action, step.Key); action != actionKeepChanged {
+		if reportKey(action, step.Key); action.isWrite() {
 			p.stepCount++
 		}
 	})
@@ -96,11 +108,12 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
+	reader := clientv3.NewKVFromKVClient(itemMarkReader{pb.NewKVClient(p.store.GetConnection())}, nil)
 	pullKeys := func(revision int64) (next func() (*mvccpb.KeyValue, bool), stop func()) {
 		return iter.Pull(func(yield func(*mvccpb.KeyValue) bool) {
 			isPulling := true
 			query := rangeQuery{key: p.prefix, isPrefix: true, revision: revision}
-			if _, err := p.scanRange(ctx, p.store, query, func(keyValue *mvccpb.KeyValue) { isPulling = isPulling && yield(keyValue) }); err != nil {
+			if _, err := p.scanRange(ctx, reader, query, func(keyValue *mvccpb.KeyValue) { isPulling = isPulling && yield(keyValue) }); err != nil {
 				cancel(err)
 			}
 		})
@@ -129,17 +142,26 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			after = pendingAfter
 			pendingAfter, _ = nextAfter()
 		}
-		if before != nil && after != nil && before.Lease == after.Lease && bytes.Equal(before.Value, after.Value) {
+		if before != nil && after != nil && before.Lease == after.Lease && isItem(before) == isItem(after) && bytes.Equal(before.Value, after.Value) {
 			continue
 		}
 		step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
 		step.CreateRevision = int64(len(after.GetValue()))
+		if after == nil && isItem(before) && p.submitsItems {
+			step.Lease = submissionStepLease
+		} else if before != nil && isItem(before) != isItem(after) {
+			step.Lease = omissionStepLease
+			step.Value = nil
+		}
 		action := p.getStepAction(step)
 		if before.GetLease() != 0 || after.GetLease() != 0 || p.history.hadLease(key) {
 			action = actionKeepLeased
 		}
-		if reportKey(action, key); action != actionKeepChanged && action != actionKeepLeased {
+		reportKey(action, key)
+		if action.isWrite() || action == actionOmitItem {
 			_, _ = protodelim.MarshalTo(steps, step)
+		}
+		if action.isWrite() {
 			p.stepCount++
 		}
 	}
@@ -153,11 +175,14 @@ const (
 	passDeletions undoPass = iota
 	passShrinkingPuts
 	passOtherPuts
+	passSubmissions
 	undoPassCount
 )
 
 func getStepPass(step *mvccpb.KeyValue) undoPass {
 	switch {
+	case isSubmissionStep(step):
+		return passSubmissions
 	case step.Version == 0:
 		return passDeletions
 	case int64(len(step.Value)) < step.CreateRevision:
@@ -170,6 +195,10 @@ func (p *undoPlan) getStepAction(step *mvccpb.KeyValue) undoAction {
 	switch {
 	case p.history.getChangeRevision(step.Key) != 0:
 		return actionKeepChanged
+	case isSubmissionStep(step):
+		return actionSubmit
+	case step.Lease == omissionStepLease:
+		return actionOmitItem
 	case step.Version == 0:
 		return actionDelete
 	case step.ModRevision == 0:

@@ -27,7 +27,7 @@ func (w *undoWriter) findUncertainKeys(ctx context.Context) (keys []string, err 
 		return nil, err
 	}
 	err = w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
-		if hash, isRecreated := valueHashes[string(step.Key)]; isRecreated && step.ModRevision == 0 && hash == sha256.Sum256(step.Value) {
+		if hash, isRecreated := valueHashes[string(step.Key)]; isRecreated && step.ModRevision == 0 && step.Lease == 0 && hash == sha256.Sum256(step.Value) {
 			keys = append(keys, quoteUnprintable(step.Key))
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/backup"
@@ -77,17 +78,16 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 		batch, batchBytes = nil, 0
 	}
 	addStep := func(step *mvccpb.KeyValue) {
-		action := w.getStepAction(step)
-		if action == actionKeepChanged {
+		if !w.getStepAction(step).isWrite() {
 			return
 		}
 		visitedCount++
-		if w.hasHistoryGap && !w.isForced && action == actionRestore {
+		if w.hasHistoryGap && !w.isForced && step.ModRevision == 0 {
 			w.uncheckedCount++
 			return
 		}
 		stepBytes := 3*len(step.Key) + len(step.Value)
-		if len(batch) == maxUndoBatchKeyCount || batchBytes+stepBytes > maxUndoBatchBytes {
+		if len(batch) == maxUndoBatchKeyCount || batchBytes+stepBytes > maxUndoBatchBytes || (len(batch) > 0 && !canShareBatch(batch[0], step)) {
 			sendBatch()
 			reportProgress(visitedCount, w.stepCount)
 		}
@@ -117,12 +117,23 @@ func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) e
 		if err := context.Cause(ctx); err != nil || len(steps) == 0 {
 			return err
 		}
-		response, err := w.commitSteps(steps, watchedRevision)
+		var response *clientv3.TxnResponse
+		var err error
+		isSubmission := isSubmissionStep(steps[0])
+		if isSubmission {
+			err = w.submitSteps(steps, watchedRevision)
+		} else {
+			response, err = w.commitSteps(steps, watchedRevision)
+		}
 		switch {
+		case err == nil && isSubmission:
+			return nil
 		case err == nil:
 			return w.checkWrites(steps, response)
-		case isRequestTooLarge(err) && len(steps) == 1:
+		case isRequestTooLarge(err) && len(steps) == 1 && !isSubmission:
 			return w.writeOversizedStep(steps[0])
+		case coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_KEY_EXISTS:
+			// The history will show that put.
 		case errors.Is(err, rpctypes.ErrCompacted):
 		case !shouldRepeatWrite(ctx, err):
 			return err

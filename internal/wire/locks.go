@@ -79,6 +79,7 @@ func DecodeContenderStatus(fields []byte) kv.ContenderStatus {
 
 // CreatorIDField extends the PutRequest of a contender with a kv.CreatorID. A range with a KeySelection returns it in a KeyValue
 // only if the RangeRequest has the same ID in this field, so that a reader cannot search offline for the secret of an ID.
+// A range with kv.RecordedCreatorID and no KeySelection returns that for each key with any ID, such as a queue's item.
 const CreatorIDField = 20840
 
 // RequireWritePermissionField is a bool in a RangeRequest, which then also needs the permission to write its range,

@@ -105,6 +105,12 @@ func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyVa
 	if request.IsKeysOnly || request.Selection == wire.SelectContenderKeys {
 		keyValue.Value = nil
 	}
+	if request.CreatorID == kv.RecordedCreatorID && request.Selection == wire.SelectAllKeys && keyValue.CreatorID != 0 {
+		// The caller asks which keys have the mark of an item, in any of its versions.
+		keyValue.CreatorID = kv.RecordedCreatorID
+		e.appendLockKey(keyValue, true)
+		return
+	}
 	// The read that confirms a grant needs the state.
 	if request.Selection == wire.SelectAllKeys && (!request.RequiresWritePermission || keyValue.ContenderState == 0) {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)

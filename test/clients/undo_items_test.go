@@ -1,0 +1,39 @@
+package clients
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+)
+
+func TestUndoCommandSubmitsItemsOrNamesThem(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, flags := c.NewClient(), c.BuildClientFlags(c.StartProxy().ClientAddress)
+	runCommand := func(arguments string, expectedCode int, pattern string) {
+		t.Helper()
+		expectExit(t, startCommand(t, c, append(strings.Fields(arguments), flags...)...), expectedCode, pattern)
+	}
+	for _, arguments := range []string{"app/q --id a first", "app/q --id b replaced", "app/r --id a other"} {
+		runCommand("queue submit "+arguments, 0, ".*")
+	}
+	commitOperations(t, client, clientv3.OpPut("app/q/items/b", "second"), clientv3.OpPut("app/shop/items/42", "data"))
+	revision := commitOperations(t, client, clientv3.OpDelete("app/", clientv3.WithPrefix()))
+	expectExit(t, startCommand(t, c, append([]string{"undo", "", fmt.Sprint(revision), "--yes"}, flags...)...), 1, ".*PREFIX is empty.*")
+
+	undo := fmt.Sprint("undo --yes app/ ", revision)
+	runCommand(undo, 1, "omit-item\tapp/q/items/a\nomit-item\tapp/q/items/b\nomit-item\tapp/r/items/a\n"+
+		"restore\tapp/shop/items/42\n.*--submit-items.*")
+	requireValues(t, client, map[string]string{"app/shop/items/42": "data"})
+	runCommand(undo+" --submit-items", 0, "submit\tapp/q/items/a\n.*wrote 3 keys.*")
+	for _, arguments := range []string{"app/q --jobs 2 --output-prefix q/", "app/r --jobs 1 --output-prefix r/"} {
+		commandLine := append(append(strings.Fields("queue work "+arguments), flags...), "--", "cat")
+		expectExit(t, startCommand(t, c, commandLine...), 0, ".*")
+	}
+	runCommand(undo+" --submit-items", 2, ".*every key is kept.*")
+	requireValues(t, client, map[string]string{"app/shop/items/42": "data", "q/a": "first", "q/b": "second", "r/a": "other"})
+}
