@@ -50,7 +50,7 @@ has been free ever since, as version 3 defines it. The logs are equal. Marking t
 
 **So the operator decides**, from release 0.5. `upgrade finalize` and `import` list both kinds of key and need `--ambiguous-contenders`.
 The replica that receives the request scans the store through a view, and the entry carries the chosen keys with their create revisions. A flag in the entry would have been shorter, but every replica would scan all keys in apply.
-Keys without a lease whose creation is compacted are not listed: `users/123` is such a key. A restore needs no choice, because it ends every lease.
+Keys without a lease whose creation is compacted are listed only [while the lease of their name exists](import-leaseless-holder.md): `users/123` is such a key. A restore needs no choice, because it ends every lease.
 `TestContenderThatMovedBeforeFinalizeNeedsChoice` and `TestImportNeedsChoiceForKeyWhoseCreationIsCompacted` show both cases.
 
 **Tests.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten, and `TestResumedLeaderOfEarlierReleaseKeepsElection` with the processes of each release.

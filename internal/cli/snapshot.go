@@ -181,6 +181,8 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	if err := o.checkRestoreDelay(); err != nil {
 		return err
 	}
+	// The default pacing would let the heap reach twice the size of the state.
+	go memory.TuneCollector(command.Context())
 	machine, err := loadState()
 	if err != nil {
 		return err
@@ -205,7 +207,13 @@ func (o *restoreOptions) writeState(ctx context.Context, machine *fsm.Machine, w
 		return nil, err
 	}
 	machine.AddAncestors(o.formerClusterIDs...)
-	locks := o.chooseLockPolicy(warnings, machine)
+	locks, err := o.chooseLockPolicy(machine)
+	if err != nil {
+		return nil, err
+	}
+	if !locks.KeepsLocks {
+		warnOfLongLeases(warnings, machine, locks.RestoreDelay)
+	}
 	identity, err := backup.RestoreState(ctx, machine, revision, locks, o.target)
 	if err != nil {
 		return nil, err
@@ -268,10 +276,13 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	}
 	options, loadState := addRestoreFlags(command), addSourceFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	isEmpty := command.Flags().Bool("empty", false, "start without data, as the successor of --former-cluster-id")
+	isEmpty := command.Flags().Bool("empty", false, "start without data, as the successor of --former-cluster-id; needs --restore-delay")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *isEmpty == (len(arguments) == 1) || (*isEmpty && len(options.formerClusterIDs) == 0) {
 			return errors.New("expected either FILE|DATA_DIRECTORY, or --empty with --former-cluster-id")
+		}
+		if *isEmpty && options.restoreDelay == nil {
+			return fmt.Errorf("--empty needs --%s, because no data tells the former lock holders' TTLs: pass the longest one", restoreDelayFlag)
 		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
 			if *isEmpty {
@@ -303,17 +314,16 @@ func newImportCommand() *cobra.Command {
 		if options.keepsLocks && command.Flags().Changed(restoreDelayFlag) {
 			return fmt.Errorf("--%s needs --point-in-time: a complete import keeps all locks", restoreDelayFlag)
 		}
-		return options.restoreState(command, connection.isJSON, func() (machine *fsm.Machine, err error) {
-			err = connection.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
-				importer := backup.Importer{
-					Client: client, RequestTimeout: connection.timeout, ScratchDirectory: options.target.DataDirectory,
-					IsPointInTime: *isPointInTime, ReportProgress: newProgressPrinter(command, "copying", formatBytes),
-					AmbiguousContenders: ambiguousChoice,
-				}
-				machine, err = importer.ImportState(command.Context())
-				return err
+		return connection.runWithClient(command.Context(), func(client *clientv3.Client) error {
+			importer := &backup.Importer{
+				Client: client, RequestTimeout: connection.timeout, ScratchDirectory: options.target.DataDirectory,
+				IsPointInTime: *isPointInTime, ReportProgress: newProgressPrinter(command, "copying", formatBytes),
+				AmbiguousContenders: ambiguousChoice,
+			}
+			options.target.VerifySource = func() error { return importer.VerifySource(command.Context()) }
+			return options.restoreState(command, connection.isJSON, func() (*fsm.Machine, error) {
+				return importer.ImportState(command.Context())
 			})
-			return machine, err
 		})
 	}
 	return command

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/service/backup"
 )
 
@@ -31,6 +32,7 @@ func newSnapshotExportCommand() *cobra.Command {
 		if _, err := os.Lstat(arguments[1]); err == nil {
 			return fmt.Errorf("ETCD_SNAPSHOT %s exists, expected the path of a new file", arguments[1])
 		}
+		go memory.TuneCollector(command.Context())
 		_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
 		if err != nil {
 			return err
@@ -42,7 +44,7 @@ func newSnapshotExportCommand() *cobra.Command {
 		if revision, err = backup.ResolveRevision(machine.GetStore().GetRevision(), revision, time.Now()); err != nil {
 			return err
 		}
-		delay := backup.ChooseRestoreDelay(machine)
+		delay := backup.GetSafeRestoreDelay(machine)
 		if !*keepsLocks {
 			warnOfLongLeases(command.ErrOrStderr(), machine, delay)
 		}

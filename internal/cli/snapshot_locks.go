@@ -64,7 +64,7 @@ func (o *restoreOptions) addSuccessionFlags(command *cobra.Command) {
 // addRestoreDelayFlag leaves delay nil unless the flag is given.
 func addRestoreDelayFlag(command *cobra.Command, delay **time.Duration) {
 	command.Flags().Func(restoreDelayFlag,
-		"refuse new locks and leased keys for this `duration` after the start (default: the holders' longest TTL, 30s to 5m)",
+		"refuse new locks and leased keys for this `duration` after the start (default: the holders' longest TTL, at least 30s; required above 5m)",
 		func(text string) error {
 			duration, err := time.ParseDuration(strings.TrimSpace(text))
 			*delay = &duration
@@ -79,19 +79,16 @@ func (o *restoreOptions) checkRestoreDelay() error {
 	return nil
 }
 
-// chooseLockPolicy also warns of the holders that may outlast the delay.
-func (o *restoreOptions) chooseLockPolicy(warnings io.Writer, machine *fsm.Machine) backup.LockPolicy {
+// chooseLockPolicy does not change machine.
+func (o *restoreOptions) chooseLockPolicy(machine *fsm.Machine) (backup.LockPolicy, error) {
 	if o.keepsLocks {
-		return backup.LockPolicy{KeepsLocks: true}
+		return backup.LockPolicy{KeepsLocks: true}, nil
 	}
-	var delay time.Duration
 	if o.restoreDelay != nil {
-		delay = *o.restoreDelay
-	} else {
-		delay = backup.ChooseRestoreDelay(machine)
+		return backup.LockPolicy{RestoreDelay: *o.restoreDelay}, nil
 	}
-	warnOfLongLeases(warnings, machine, delay)
-	return backup.LockPolicy{RestoreDelay: delay}
+	delay, err := backup.ChooseRestoreDelay(machine)
+	return backup.LockPolicy{RestoreDelay: delay}, err
 }
 
 func warnOfLongLeases(output io.Writer, machine *fsm.Machine, delay time.Duration) {

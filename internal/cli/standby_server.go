@@ -218,6 +218,9 @@ func (s *standbyServer) preparePromotion(
 	if err := datadir.CheckEmpty(s.target.DataDirectory, standbySocketName); err != nil {
 		return nil, err
 	}
+	if _, err := options.chooseLockPolicy(machine); err != nil {
+		return nil, err
+	}
 	revision, err := backup.ResolveRevision(machine.GetStore().GetRevision(), options.revision, time.Now())
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func checkEarlierData(t *testing.T, binary string) {
 			// The description lists the keys of locks separately, of which a restore keeps only the try-lock.
 			const countKeys = `NR == 1 { count = $1 } $1 == "locks/try" { count++ } END { print "wrote", count, "keys" }`
 			expected := runProgram(t, directory, "awk", countKeys, description)
-			if output := runProgram(t, directory, binary, "snapshot", "restore", source, "--data-dir", source+".restored"); !strings.Contains(output, expected) {
+			if output := runProgram(t, directory, binary, "snapshot", "restore", source, "--data-dir", source+".restored", "--restore-delay", "5m"); !strings.Contains(output, expected) {
 				t.Errorf("restore of %s of version %d printed %q, expected %q", source, version, output, expected)
 			}
 		}

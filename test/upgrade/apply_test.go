@@ -30,6 +30,7 @@ var version6Scenarios = []applyScenario{
 	{"tenures", (*logRecorder).applyTenureScenario},
 	{"copies", (*logRecorder).applyCopyScenario},
 	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
+	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

@@ -125,7 +125,7 @@ func checkRecordedData(t *testing.T, previous release) {
 		t.Run("restore "+source, func(t *testing.T) {
 			c := cluster.New(t, cluster.Options{ReplicaCount: 1})
 			testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", filepath.Join(directory, source), "--revision", "999999",
-				"--name", c.Replicas[0].Name, "--data-dir", c.Replicas[0].DataDirectory, "--cluster", c.FormatSeeds()))(t)
+				"--restore-delay", "5m", "--name", c.Replicas[0].Name, "--data-dir", c.Replicas[0].DataDirectory, "--cluster", c.FormatSeeds()))(t)
 			c.StartAll()
 			// Leased keys get their new revisions after the first one.
 			actual := describeState(t, c, clientv3.WithRev(1_000_000))

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/testutil"
 )
 
 func TestChooseRevisionRefusesClockThatIsBehind(t *testing.T) {
@@ -42,5 +43,14 @@ func TestVerifyTrailerRefusesTruncatedDownload(t *testing.T) {
 		if errors.Is(err, snapshot.ErrDamaged) != (size < stream.Len()) {
 			t.Fatalf("%d of %d bytes gave the error %v", size, stream.Len(), err)
 		}
+	}
+}
+
+func TestKnownIssueSecondRestoreWithEarlierClockRepeatsTokens(t *testing.T) {
+	testutil.ExpectFailure(t)
+	now := time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)
+	first := testutil.RequireResult(ChooseRevision(1000, now))(t)
+	if second, err := ChooseRevision(1000, now.Add(-time.Hour)); err == nil && second <= first {
+		t.Errorf("the second restore starts at %d, expected an error or a revision above %d", second, first)
 	}
 }

@@ -40,10 +40,11 @@ func readEtcdSnapshot(file *os.File, choice fsm.AmbiguousChoice) (*fsm.Machine, 
 		// Auth is last, because the leases are granted without credentials.
 		err := errors.Join(importKeys(transaction, machine.GetStore(), choice),
 			importLeases(transaction, machine), importAuth(transaction, machine))
-		if err == nil {
-			machine.AttachImportedKeys()
+		if err != nil {
+			return err
 		}
-		return err
+		machine.AttachImportedKeys()
+		return importItems(transaction, machine)
 	})
 }
 
@@ -86,14 +87,17 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 	// A compaction can remove the deletion that has the newest revision.
 	revision := decodeRevision(readValue(transaction, "meta", "scheduledCompactRev"))
 	isVisited := map[string]bool{}
-	// undecided holds the create revision of each leased key that may be a contender, until its creation is visited.
+	// undecided holds the create revision of each key that may be a contender, until its creation is visited.
 	undecided := map[string]int64{}
+	hasLease := func(leaseID int64) bool {
+		return readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(leaseID)))) != nil
+	}
 	err := visitMessages(transaction, "key", &mvccpb.KeyValue{}, func(revisionKey []byte, stored *mvccpb.KeyValue) error {
 		revision = max(revision, decodeRevision(revisionKey))
 		// `etcdutl snapshot restore --bump-revision` marks its revision with a record that has no key.
 		if len(stored.Key) > 0 && !isVisited[string(stored.Key)] && len(revisionKey) == revisionKeyBytes {
 			// etcd keeps such a key forever, but a replica would refuse to load it.
-			if stored.Lease != 0 && readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(stored.Lease)))) == nil {
+			if stored.Lease != 0 && !hasLease(stored.Lease) {
 				return fmt.Errorf("%q has the lease %x, which etcd has lost: delete that key or write it again, and repeat the import", stored.Key, stored.Lease)
 			}
 			latest := mvcc.KeyValue{
@@ -101,7 +105,7 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
 			}
 			store.Import(latest)
-			if latest.Lease != 0 && fsm.HasContenderName(&latest) {
+			if fsm.HasContenderName(&latest) && fsm.MayHaveHolder(&latest, hasLease) {
 				undecided[string(latest.Key)] = latest.CreateRevision
 			}
 		} else if prefix := kv.GetQueuePrefix(stored.Key); len(prefix) > 0 && kv.IsContenderKey(prefix, stored.Key, stored.Lease) {

@@ -39,7 +39,9 @@ func ExportState(
 	if err := checkRevision(machine.GetStore(), revision, false); err != nil {
 		return 0, err
 	}
-	if !keepsLocks {
+	if keepsLocks {
+		machine.CreateAllGuards()
+	} else {
 		machine.PrepareNewCluster(revision, []byte(rand.Text()))
 		machine.EndFormerLocks(0)
 		revision = machine.GetStore().GetRevision()
@@ -144,6 +146,7 @@ func exportKeys(ctx context.Context, database *bbolt.DB, machine *fsm.Machine, l
 			writer := &bucketWriter{transaction: transaction, err: ctx.Err()}
 			for _, version := range chunk {
 				stored, _ := view.Get(version.key)
+				writer.putItem(machine, encodeRevisionKey(version.revision, keyCount), &stored)
 				stored.Lease = leaseIDs[stored.Lease]
 				if version.revision != stored.ModRevision {
 					// etcd has no contender status, so an import derives it from this version. It is compacted, so no client of etcd can read it.

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/api/coordinationpb"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -34,13 +35,19 @@ func newMachineWithLeases(t *testing.T, leaseCount int64) *fsm.Machine {
 	return machine
 }
 
-// exportAndImport returns the state that a replica loads after an export of source and an import of that file.
-func exportAndImport(t *testing.T, source *fsm.Machine) *fsm.Machine {
+// exportToFile keeps the locks.
+func exportToFile(t *testing.T, source *fsm.Machine) *os.File {
 	// A start of etcd would create the buckets of users and roles.
 	source.ReplaceAuthState(auth.BuildState(auth.Settings{}, map[string]*auth.User{"user": {Name: "user"}}, map[string]*auth.Role{"role": {Name: "role"}}))
 	path, revision := filepath.Join(t.TempDir(), "etcd.db"), source.GetStore().GetRevision()
 	testutil.RequireResult(ExportState(t.Context(), source, revision+1, true, path))(t)
-	file := testutil.RequireResult(os.Open(path))(t)
+	return testutil.RequireResult(os.Open(path))(t)
+}
+
+// exportAndImport returns the state that a replica loads after an export of source and an import of that file.
+func exportAndImport(t *testing.T, source *fsm.Machine) *fsm.Machine {
+	revision := source.GetStore().GetRevision()
+	file := exportToFile(t, source)
 	imported, loaded := testutil.RequireResult(readEtcdSnapshot(file, fsm.AmbiguousAsData))(t), fsm.New()
 	imported.RaiseVersion(fsm.NewestVersion)
 	imported.PrepareNewCluster(revision+2, make([]byte, 32))
@@ -100,5 +107,26 @@ func TestImportedSmallLeaseExpiresBeforeLargeLeases(t *testing.T) {
 	imported.BeginEntry(2, 1, 11*time.Second)
 	if _, isFound, _ := imported.GetStore().GetLatest([]byte("lock")); isFound {
 		t.Error("a lease with one key exists after the first entry, 1 s after its deadline")
+	}
+}
+
+func TestExportGuardsHoldersAgainstTryLocks(t *testing.T) {
+	t.Parallel()
+	source := newMachineWithLeases(t, 2)
+	requireApplied(t, source, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 3, TTL: 60})
+	requireApplied(t, source, command.KindPut, &pb.PutRequest{Key: []byte("data"), Value: []byte("value")})
+	for _, leaseID := range []int64{1, 3, 2} {
+		for _, request := range []*coordinationpb.AcquireRequest{
+			{Name: []byte("mutex")}, {Name: []byte("data")}, {Name: []byte("semaphore"), Share: &coordinationpb.Share{Capacity: 3}},
+		} {
+			request.Lease = leaseID
+			requireApplied(t, source, command.KindAcquire, request)
+		}
+	}
+	store := exportAndImport(t, source).GetStore()
+	for name, leaseID := range map[string]int64{"mutex": 1, "semaphore": 3, "data": 0} {
+		if stored, isFound, _ := store.GetLatest([]byte(name)); !isFound || stored.Lease != leaseID {
+			t.Errorf("the key %s is %+v, expected one with lease %d", name, stored, leaseID)
+		}
 	}
 }

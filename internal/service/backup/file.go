@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -103,6 +104,13 @@ func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *
 		return nil, nil, err
 	}
 	defer directory.Close()
+	// Reading would create both.
+	_, walErr := os.Stat(filepath.Join(path, replica.WALDirectoryName))
+	_, snapshotErr := os.Stat(filepath.Join(path, replica.SnapshotDirectoryName))
+	if errors.Is(walErr, fs.ErrNotExist) && errors.Is(snapshotErr, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf("data directory %s holds no data: it has neither %s/ nor %s/",
+			path, replica.WALDirectoryName, replica.SnapshotDirectoryName)
+	}
 	if _, err := os.Stat(filepath.Join(path, datadir.DivergenceMarkerName)); err == nil && !acceptsDataLoss {
 		return nil, nil, fmt.Errorf("the state in %s differed from the majority's; %s", path, dataLossAdvice)
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,15 +14,25 @@ import (
 const (
 	// minRestoreDelay covers the usual TTLs of holders that started after the backup.
 	minRestoreDelay = 30 * time.Second
-	// maxRestoreDelay keeps one lease with a long TTL from prolonging every outage.
-	maxRestoreDelay = 5 * time.Minute
+	// maxDefaultRestoreDelay keeps one lease with a long TTL from prolonging an outage, unless the operator decides so.
+	maxDefaultRestoreDelay = 5 * time.Minute
 )
 
-// ChooseRestoreDelay returns the time after which the leases of the former cluster's lock holders must have ended.
-func ChooseRestoreDelay(machine *fsm.Machine) time.Duration {
-	delay := min(max(machine.FindMaxHolderTTL(), minRestoreDelay), maxRestoreDelay)
+// GetSafeRestoreDelay returns the time after which the leases of the former cluster's lock holders must have ended.
+func GetSafeRestoreDelay(machine *fsm.Machine) time.Duration {
 	// The holders of an earlier ancestor may also still run.
-	return max(delay, machine.GetRestoreDelay().Round(time.Second))
+	return max(machine.FindMaxHolderTTL(), minRestoreDelay, machine.GetRestoreDelay().Round(time.Second))
+}
+
+// ChooseRestoreDelay returns GetSafeRestoreDelay, or an error that asks for a delay if that is too long for a default.
+func ChooseRestoreDelay(machine *fsm.Machine) (time.Duration, error) {
+	delay := GetSafeRestoreDelay(machine)
+	if delay > max(maxDefaultRestoreDelay, machine.GetRestoreDelay().Round(time.Second)) {
+		return 0, fmt.Errorf("lock holders of the former cluster may have a TTL of %v, above the longest default delay of %v: "+
+			"pass --restore-delay with the time for which one can still run, which is less if you stop them first",
+			delay, maxDefaultRestoreDelay)
+	}
+	return delay, nil
 }
 
 // LongLease is a lease whose owner may outlast the restore delay.

@@ -13,19 +13,18 @@ import (
 	"quorate/internal/testutil"
 )
 
-func TestRestoreDelayFollowsHolderTTLWithinBounds(t *testing.T) {
+func TestDefaultRestoreDelayCoversHolderTTLOrIsRefused(t *testing.T) {
 	t.Parallel()
-	delaysByTTL := map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 3600: 5 * time.Minute}
+	delaysByTTL := map[int64]time.Duration{10: 30 * time.Second, 90: 90 * time.Second, 300: 5 * time.Minute, 301: 0}
 	for ttlSeconds, expected := range delaysByTTL {
 		machine := newMachineWithLeases(t, 0)
 		requireApplied(t, machine, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
 		requireApplied(t, machine, command.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
-		delay := ChooseRestoreDelay(machine)
-		if delay != expected {
-			t.Errorf("the delay for TTL %d is %v, expected %v", ttlSeconds, delay, expected)
+		if delay, err := ChooseRestoreDelay(machine); delay != expected || (err != nil) != (expected == 0) {
+			t.Errorf("the delay for TTL %d is %v with the error %v, expected %v", ttlSeconds, delay, err, expected)
 		}
-		if leases := ListLongLeases(machine, delay); (len(leases) == 1) != (ttlSeconds == 3600) {
-			t.Errorf("the long leases for TTL %d are %v, expected only one above %v", ttlSeconds, leases, delay)
+		if leases := ListLongLeases(machine, 5*time.Minute); (len(leases) == 1) != (ttlSeconds == 301) {
+			t.Errorf("the long leases for TTL %d are %v, expected only one above 5m", ttlSeconds, leases)
 		}
 	}
 }

@@ -26,6 +26,9 @@ type Importer struct {
 	AmbiguousContenders fsm.AmbiguousChoice
 	// ReportProgress receives byte counts.
 	ReportProgress ProgressFunc
+
+	// initialRevisions are those of the source before ImportState.
+	initialRevisions sourceRevisions
 }
 
 // sourceRevisions identifies the keys, users and roles of the source at one time.
@@ -37,7 +40,7 @@ type sourceRevisions struct {
 
 // ImportState returns the source's keys with their own revisions and versions, its leases,
 // and its users, roles, password hashes and auth switch. It copies no history.
-func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
+func (i *Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
 	before, err := i.selectMember(ctx)
 	if err != nil {
 		return nil, err
@@ -54,24 +57,34 @@ func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
 		return nil, fmt.Errorf("the etcd member's snapshot has revision %d and auth revision %d, expected at least %d and %d: "+
 			"import from the leader", copied.keyRevision, copied.authRevision, before.keyRevision, before.authRevision)
 	}
-	if i.IsPointInTime {
-		return machine, nil
-	}
-	const remedy = "stop its writers and import again, or pass --point-in-time to omit the later changes"
-	switch after, err := i.fetchRevisions(ctx); {
-	case err != nil:
+	i.initialRevisions = before
+	if err := i.VerifySource(ctx); err != nil {
 		return nil, err
-	case after.keyRevision != before.keyRevision:
-		return nil, fmt.Errorf("the source's keys changed during the import, from revision %d to %d: %s", before.keyRevision, after.keyRevision, remedy)
-	case after != before:
-		return nil, fmt.Errorf("the source's users, roles or auth switch changed during the import: %s", remedy)
 	}
 	return machine, nil
 }
 
+// VerifySource follows ImportState, and fails if the source has changed since its start, unless IsPointInTime is set.
+func (i *Importer) VerifySource(ctx context.Context) error {
+	if i.IsPointInTime {
+		return nil
+	}
+	const remedy = "stop its writers and import again, or pass --point-in-time to omit the later changes"
+	before := i.initialRevisions
+	switch after, err := i.fetchRevisions(ctx); {
+	case err != nil:
+		return err
+	case after.keyRevision != before.keyRevision:
+		return fmt.Errorf("the source's keys changed during the import, from revision %d to %d: %s", before.keyRevision, after.keyRevision, remedy)
+	case after != before:
+		return fmt.Errorf("the source's users, roles or auth switch changed during the import: %s", remedy)
+	}
+	return nil
+}
+
 // selectMember restricts Client to the first endpoint that answers a linearizable read, so that the snapshot comes from a member that
 // has applied all earlier changes. No revision would show that another member lacks a lease without keys.
-func (i Importer) selectMember(ctx context.Context) (sourceRevisions, error) {
+func (i *Importer) selectMember(ctx context.Context) (sourceRevisions, error) {
 	var errs []error
 	for _, endpoint := range i.Client.Endpoints() {
 		i.Client.SetEndpoints(endpoint)
@@ -84,7 +97,7 @@ func (i Importer) selectMember(ctx context.Context) (sourceRevisions, error) {
 	return sourceRevisions{}, errors.Join(errs...)
 }
 
-func (i Importer) fetchRevisions(ctx context.Context) (sourceRevisions, error) {
+func (i *Importer) fetchRevisions(ctx context.Context) (sourceRevisions, error) {
 	ctx, cancel := context.WithTimeout(ctx, i.RequestTimeout)
 	defer cancel()
 	keys, err := i.Client.Get(ctx, "\x00", clientv3.WithCountOnly())
@@ -98,7 +111,7 @@ func (i Importer) fetchRevisions(ctx context.Context) (sourceRevisions, error) {
 	return sourceRevisions{keys.Header.Revision, authStatus.AuthRevision, authStatus.Enabled}, nil
 }
 
-func (i Importer) loadSnapshot(ctx context.Context) (*fsm.Machine, error) {
+func (i *Importer) loadSnapshot(ctx context.Context) (*fsm.Machine, error) {
 	if err := vfs.OS.MakeDirectory(i.ScratchDirectory); err != nil {
 		return nil, err
 	}

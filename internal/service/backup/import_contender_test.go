@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 
+	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 )
@@ -94,6 +96,21 @@ func TestImportNeedsChoiceForKeyWhoseCreationIsCompacted(t *testing.T) {
 	for choice, expected := range map[fsm.AmbiguousChoice]bool{fsm.AmbiguousAsLocks: true, fsm.AmbiguousAsData: false} {
 		if actual := testutil.RequireResult(importKeyHistory(t, choice, 5, 0xb, 0xc))(t); actual != expected {
 			t.Errorf("with the choice %q, isContender is %t, expected %t", choice, actual, expected)
+		}
+	}
+}
+
+func TestImportNeedsChoiceForKeyWithoutLeaseWhileLeaseOfItsNameExists(t *testing.T) {
+	t.Parallel()
+	for choice, expected := range map[fsm.AmbiguousChoice]bool{"": false, fsm.AmbiguousAsLocks: true} {
+		machine := newMachineWithLeases(t, 1)
+		for range 2 {
+			requireApplied(t, machine, command.KindPut, &pb.PutRequest{Key: []byte("job/1")})
+		}
+		imported, err := readEtcdSnapshot(exportToFile(t, machine), choice)
+		stored, _, _ := imported.GetStore().GetLatest([]byte("job/1"))
+		if (err == nil) != expected || stored.IsContender([]byte("job/")) != expected {
+			t.Errorf("the choice %q gave %+v and the error %v, expected a contender or else an error", choice, stored, err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ type Target struct {
 	DataDirectory string
 	// Seeds is the result of peer.ParseSeeds.
 	Seeds raft.Membership
+	// VerifySource, unless it is nil, is called once the state is written. Its error leaves DataDirectory empty.
+	VerifySource func() error
 }
 
 // Validate reports the errors that need no access to the state, which may take long to load.
@@ -113,7 +116,8 @@ func RestoreState(
 		return identity, err
 	}
 	defer directory.Close()
-	return identity, directory.Populate(func() error {
+	var sourceErr error
+	err = directory.Populate(func() error {
 		snapshots, err := snapshot.Open(vfs.OS, filepath.Join(directory.Path, replica.SnapshotDirectoryName), snapshot.Options{ClusterID: identity.ClusterID})
 		if err != nil {
 			return err
@@ -121,11 +125,18 @@ func RestoreState(
 		if err := snapshots.Save(ctx, restored); err != nil {
 			return err
 		}
+		if target.VerifySource != nil {
+			sourceErr = target.VerifySource()
+		}
+		if sourceErr != nil {
+			return os.RemoveAll(filepath.Join(directory.Path, replica.SnapshotDirectoryName))
+		}
 		if err := createLog(directory.Path, identity.ClusterID, restored.Position); err != nil {
 			return err
 		}
 		return directory.SaveIdentity(identity)
 	})
+	return identity, errors.Join(sourceErr, err)
 }
 
 // createLog starts an empty WAL at position, because a snapshot without a log is evidence of data loss.

@@ -3,6 +3,8 @@ package fsm
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -52,7 +54,7 @@ func HasContenderName(keyValue *kv.KeyValue) bool {
 }
 
 // ListAmbiguousContenders returns, without their values, the keys from before version 4 that may hold a lock but are in
-// no queue: those with a lease whose creation is compacted, and former contenders without a lease.
+// no queue: those of MayHaveHolder whose creation is compacted, and former contenders without a lease.
 // It reads all keys. Any goroutine may call it, but not during the entry that raises the cluster version to 4.
 func (m *Machine) ListAmbiguousContenders() (ambiguous []kv.KeyValue) {
 	// The current revision is always readable.
@@ -78,7 +80,26 @@ func (m *Machine) isAmbiguous(stored *kv.KeyValue) bool {
 	if coord.IsContender(&oldest) {
 		return !m.IsUnmarkedContender(stored)
 	}
-	return stored.Lease != 0 && oldest.Version != 1
+	if oldest.Version == 1 {
+		return false
+	}
+	return MayHaveHolder(stored, func(leaseID int64) (isFound bool) {
+		m.readLeaseTable(func() { isFound = m.leases.Peek(leaseID) != nil })
+		return isFound
+	})
+}
+
+// MayHaveHolder reports whether keyValue, for which HasContenderName holds, has a lease, or the lease of its name exists.
+// A put without a lease leaves a holder's key in its queue.
+func MayHaveHolder(keyValue *kv.KeyValue, hasLease func(leaseID int64) bool) bool {
+	if keyValue.Lease != 0 {
+		return true
+	}
+	prefix := kv.GetQueuePrefix(keyValue.Key)
+	return slices.ContainsFunc([]int{16, 10}, func(base int) bool {
+		leaseID, err := strconv.ParseInt(string(keyValue.Key[len(prefix):]), base, 64)
+		return err == nil && kv.IsContenderKey(prefix, keyValue.Key, leaseID) && hasLease(leaseID)
+	})
 }
 
 // BuildFinalizeCommand is BuildVersionCommand for NewestVersion. Its entry first makes contenders of the given keys,

@@ -60,6 +60,7 @@ func (e *executor) executeConditionalWrite(c *command.Decoded, key []byte, kind 
 	responseOffset := e.beginMessage(byte(kind))
 	switch {
 	case kind == wire.OperationPut:
+		e.machine.recordTryLockLease(c.Put.Lease)
 		e.executePut(&c.Put)
 	case kind == wire.OperationDelete:
 		e.executeDelete(&c.Deletion)

@@ -36,8 +36,9 @@ func (o Origin) addAncestors(clusterIDs ...uint64) *Origin {
 	return &o
 }
 
-// FindMaxHolderTTL returns the longest TTL of a lease that was renewed or held a contender.
-// In etcd and before VersionCoordination no renewal left a record, so every lease counts.
+// FindMaxHolderTTL returns the longest TTL of a lease that was renewed, or held a contender or a try-lock.
+// In etcd and before VersionCoordination no renewal left a record, so every lease counts. No try-lock left one before
+// VersionTenures, so each leased key of that time counts as one.
 func (m *Machine) FindMaxHolderTTL() time.Duration {
 	var maxLeaseSeconds int64
 	for target := range m.leases.VisitLeases {
@@ -47,9 +48,8 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 	if m.isImported || m.GetVersion() < VersionCoordination || maxLeaseSeconds <= maxSeconds {
 		return time.Duration(max(maxSeconds, maxLeaseSeconds)) * time.Second
 	}
-	// A contender can be older than VersionCoordination.
 	for stored := range m.visitLeasedKeysAndContenders {
-		if stored.Lease != 0 && coord.IsContender(&stored) {
+		if stored.Lease != 0 && (m.GetVersion() < VersionTenures || stored.CreateRevision <= m.version6Revision) {
 			maxSeconds = max(maxSeconds, m.leases.Peek(stored.Lease).TTLSeconds)
 		}
 	}
@@ -63,9 +63,10 @@ func (m *Machine) visitLeasedKeysAndContenders(visit func(kv.KeyValue) bool) {
 	})
 }
 
-// EndFormerLocks follows PrepareNewCluster if the state may lack later changes of the former cluster. It deletes all
-// contenders with their guards and markers, gives the other leased keys new revisions, makes all leases unrenewable,
-// and starts the restore delay. It updates no derived index, so the machine may only be read or captured afterwards.
+// EndFormerLocks follows PrepareNewCluster if the state may lack later changes of the former cluster. It deletes the
+// contenders with their guards and markers, gives the keys that may be locks or data new revisions, makes all leases
+// unrenewable, and starts the restore delay.
+// It updates no derived index, so the machine may only be read or captured afterwards.
 func (m *Machine) EndFormerLocks(delay time.Duration) {
 	maxHistoryBytes := m.store.GetSizes().HistoryBytes + maxRenumberingHistoryBytes
 	for keys := m.listFormerKeys(); len(keys) > 0; {
@@ -94,6 +95,10 @@ type formerKey struct {
 // listFormerKeys returns the order of the create revisions, by which clients order queues of their own.
 func (m *Machine) listFormerKeys() (keys []formerKey) {
 	for stored := range m.visitLeasedKeysAndContenders {
+		if m.FindItem(&stored) != nil {
+			// Its create revision identifies it in its queue.
+			continue
+		}
 		key := formerKey{id: m.store.FindKeyID(stored.Key)}
 		if !m.belongsToLock(&stored) {
 			key.createRevision = stored.CreateRevision
@@ -106,16 +111,24 @@ func (m *Machine) listFormerKeys() (keys []formerKey) {
 	return keys
 }
 
-// belongsToLock reports whether stored is a contender, or the guard or a marker of one.
+// belongsToLock reports whether stored is a contender of isCertainContender, or the guard or a marker of one.
 func (m *Machine) belongsToLock(stored *kv.KeyValue) bool {
-	if coord.IsContender(stored) {
+	if isCertainContender(stored) {
 		return true
 	}
 	if !isGuardOrMarker(stored.Key, stored.Value) {
 		return false
 	}
 	owner := m.store.GetUncommitted(stored.Value)
-	return coord.IsContender(&owner)
+	return isCertainContender(&owner)
+}
+
+// isCertainContender is false for a contender that may be data, and is restored as that: a put has made it permanent,
+// or it is on another lease than that of its name, and no call of a lock is known to have written it.
+// AmbiguousAsLocks gives keys of both kinds.
+func isCertainContender(stored *kv.KeyValue) bool {
+	return coord.IsContender(stored) && stored.Lease != 0 &&
+		(stored.ContenderStatus != kv.ContenderRetained || stored.ContenderState != 0 || stored.CreatorID != 0)
 }
 
 // replaceFormerKeys deletes the first keys in one revision, creates those of no lock again, and returns their number.

@@ -61,26 +61,27 @@ func TestRestoreDeletesContendersAndRenumbersLeasedKeys(t *testing.T) {
 	m.putWithLeases("permanent/5", 5, 0)
 
 	restored := m.restoreAsNewCluster(0)
-	expectedKeys := []string{"data", "try-lock", "a-later-key", "excluded/3"}
+	expectedKeys := []string{"data", "try-lock", "a-later-key", "excluded/3", "permanent/5"}
 	if keys := restored.listKeysByCreation(); !slices.Equal(keys, expectedKeys) {
 		t.Fatalf("the restored keys are %q, expected %q", keys, expectedKeys)
 	}
 	for _, key := range expectedKeys {
 		before, after := m.getStoredKey(key), restored.getStoredKey(key)
 		isRenumbered := after.CreateRevision > restoredRevision && after.ModRevision > restoredRevision
-		if isRenumbered != (before.Lease != 0) || after.Lease != before.Lease ||
+		if isRenumbered != (key != "data") || after.Lease != before.Lease ||
 			!slices.Equal(after.Value, before.Value) {
-			t.Errorf("%+v was restored as %+v, expected new revisions only with a lease", before, after)
+			t.Errorf("%+v was restored as %+v, expected new revisions only for a possible lock", before, after)
 		}
 	}
 	restored.requireQueue("excluded", "")
+	restored.requireQueue("permanent", "")
 
 	// Neither the former queue nor the deadline of its mark may affect a new holder.
 	restored.applyRequest(&pb.LeaseGrantRequest{ID: 6, TTL: 10 * lockTestTTLSeconds})
 	restored.acquireLock("job", 6)
 	restored.setLogTime(2 * lockTestTTLSeconds * time.Second)
 	restored.requireQueue("job", "job/6:granted")
-	restored.requireKeyCount(2)
+	restored.requireKeyCount(3)
 }
 
 func TestRestoredLeaseIsUnrenewable(t *testing.T) {
@@ -139,6 +140,7 @@ func TestMaxHolderTTLCountsRenewedLeasesAndContenders(t *testing.T) {
 	m.putWithLeases("job/1", 1)
 	requireMaxTTL(500)
 	m.RaiseVersion(VersionCoordination)
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("cache")})
 	requireMaxTTL(100)
 	for index, useLease := range []func(){
 		func() { m.renewLease(2) },
@@ -186,5 +188,76 @@ func TestRestoreHoldsLeasedKeysOnlyOnce(t *testing.T) {
 	}
 	if sizes := restored.store.GetSizes(); sizes.AllocatedBytes > sizes.LiveBytes*3/2 {
 		t.Errorf("the restored store has the sizes %+v, expected at most 1.5 times its live bytes", sizes)
+	}
+}
+
+func buildComparedPut(comparedKey, key string, leaseID int64) *pb.TxnRequest {
+	request := buildTxn(buildPut(key, leaseID))
+	request.Compare = []*pb.Compare{{Key: []byte(comparedKey), Target: pb.Compare_CREATE}}
+	return request
+}
+
+func TestMaxHolderTTLCountsTryLocksAndMovedContenders(t *testing.T) {
+	m := newTestMachine(t)
+	m.RaiseVersion(VersionCoordination)
+	revokeAndRequireMaxTTL := func(leaseID, expectedSeconds int64) {
+		t.Helper()
+		m.applyRequest(&pb.LeaseRevokeRequest{ID: leaseID})
+		if actual := m.restoreCopy().FindMaxHolderTTL(); actual != time.Duration(expectedSeconds)*time.Second {
+			t.Fatalf("FindMaxHolderTTL returned %v without lease %d, expected %d s", actual, leaseID, expectedSeconds)
+		}
+	}
+	for leaseID := int64(1); leaseID <= 7; leaseID++ {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 100 * leaseID})
+	}
+	m.applyRequest(buildComparedPut("unrecorded", "unrecorded", 5))
+	revokeAndRequireMaxTTL(7, 500)
+	m.RaiseVersion(VersionTenures)
+	m.applyRequest(buildComparedPut("fence", "fenced data", 6))
+	revokeAndRequireMaxTTL(4, 500)
+	revokeAndRequireMaxTTL(5, 0)
+	m.applyRequest(buildComparedPut("try-lock", "try-lock", 2))
+	revokeAndRequireMaxTTL(2, 200)
+	m.putWithLeases("job/1", 1, 3)
+	revokeAndRequireMaxTTL(3, 300)
+}
+
+func TestRestoreKeepsItemWithLease(t *testing.T) {
+	m := newLockMachine(t)
+	m.applyRequest(buildSubmit("q", "a"))
+	m.putWithLeases("q/items/a", 1)
+	restored := m.restoreAsNewCluster(0)
+	restored.applyRequest(&pb.LeaseGrantRequest{ID: 6, TTL: lockTestTTLSeconds})
+	if response := restored.claimItem("q", 6); string(response.GetJob().GetItem().GetId()) != "a" {
+		t.Errorf("the claim returned %v, expected the item a", response)
+	}
+}
+
+func TestRestoreKeepsChosenAmbiguousKeyAsData(t *testing.T) {
+	m := newTestMachine(t)
+	m.RaiseVersion(VersionContenders)
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: lockTestTTLSeconds})
+	m.putWithLeases("carts/1001", 1, 1)
+	m.Apply(BuildFinalizeCommand([]kv.KeyValue{m.getStoredKey("carts/1001")}), nil)
+	if stored := m.getStoredKey("carts/1001"); !stored.IsContender([]byte("carts/")) {
+		t.Fatalf("the chosen key is %+v, expected a contender", stored)
+	}
+	restored := m.restoreAsNewCluster(0)
+	restored.requireQueue("carts", "")
+	stored := restored.getStoredKey("carts/1001")
+	if string(stored.Value) != "value of carts/1001" || stored.Lease != 1 || stored.CreateRevision <= restoredRevision {
+		t.Errorf("the restored key is %+v, expected its value and lease with a new create revision", stored)
+	}
+}
+
+func TestKeyWithoutLeaseIsAmbiguousWhileLeaseOfItsNameExists(t *testing.T) {
+	m := newTestMachine(t)
+	m.RaiseVersion(VersionQuotas)
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: lockTestTTLSeconds})
+	m.putWithLeases("job/1", 1, 0)
+	m.putWithLeases("users/2", 0, 0)
+	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
+	if keys := m.ListAmbiguousContenders(); len(keys) != 1 || string(keys[0].Key) != "job/1" {
+		t.Errorf("the ambiguous keys are %+v, expected only job/1", keys)
 	}
 }

@@ -67,10 +67,70 @@ func (m *Machine) recordHolderLease(target *lease.Lease) {
 	}
 }
 
-// recordContenderLease is recordHolderLease if key has the name of a contender of target.
+// recordContenderLease is recordHolderLease if key, which a put has attached to target, has the name of a contender
+// of target, or is a contender that has moved there.
 func (m *Machine) recordContenderLease(target *lease.Lease, key []byte) {
-	if target.TTLSeconds > m.maxHolderTTLSeconds && kv.IsContenderKey(kv.GetQueuePrefix(key), key, target.ID) {
+	if target.TTLSeconds <= m.maxHolderTTLSeconds {
+		return
+	}
+	if kv.IsContenderKey(kv.GetQueuePrefix(key), key, target.ID) ||
+		(m.GetVersion() >= VersionTenures && m.store.GetUncommitted(key).ContenderStatus == kv.ContenderRetained) {
 		m.recordHolderLease(target)
+	}
+}
+
+// recordTryLockLease is recordHolderLease for the lease of a put whose request compares its key, which is the form of
+// a try-lock. Its holder need not ever renew. leaseID may be 0.
+func (m *Machine) recordTryLockLease(leaseID int64) {
+	if leaseID != 0 && m.GetVersion() >= VersionTenures {
+		m.recordHolderLease(m.leases.Find(leaseID))
+	}
+}
+
+// findTryLockLease returns the argument of recordTryLockLease for the planned puts of root.
+func (e *executor) findTryLockLease(root *wire.TxnRequest) (leaseID int64) {
+	maxSeconds := e.machine.maxHolderTTLSeconds
+	var compared *comparedKeys
+	for _, put := range e.plan.puts {
+		if put.Lease == 0 || e.machine.GetVersion() < VersionTenures {
+			continue
+		}
+		ttlSeconds := e.machine.leases.Find(put.Lease).TTLSeconds
+		if ttlSeconds <= maxSeconds {
+			continue
+		}
+		if compared == nil {
+			compared = &comparedKeys{}
+			compared.addCompares(root)
+		}
+		if compared.hasRange || compared.keys[string(put.Key)] {
+			leaseID = put.Lease
+			maxSeconds = ttlSeconds
+		}
+	}
+	return leaseID
+}
+
+// comparedKeys holds the keys of a transaction's compares. A range counts for all keys, so a lookup takes constant time.
+type comparedKeys struct {
+	keys     map[string]bool
+	hasRange bool
+}
+
+func (c *comparedKeys) addCompares(request *wire.TxnRequest) {
+	for index := range request.Compares {
+		if c.keys == nil {
+			c.keys = map[string]bool{}
+		}
+		c.keys[string(request.Compares[index].Key)] = true
+		c.hasRange = c.hasRange || len(request.Compares[index].End) > 0
+	}
+	for _, branch := range request.GetBranches() {
+		for index := range branch {
+			if branch[index].Kind == wire.OperationTxn {
+				c.addCompares(branch[index].Txn)
+			}
+		}
 	}
 }
 

@@ -52,7 +52,10 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 	e.plan.isOpen = e.transaction != nil && e.machine.GetVersion() >= VersionContenders
 	err := e.planTxn(source, request)
 	if e.plan.isOpen {
-		err = e.closePlan(err)
+		tryLockLeaseID := e.findTryLockLease(request)
+		if err = e.closePlan(err); err == nil {
+			e.machine.recordTryLockLease(tryLockLeaseID)
+		}
 	}
 	if e.transaction != nil {
 		e.endPlanning()

@@ -1,0 +1,21 @@
+# Items came back as plain keys, and never ran
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** Three commands reported success, and left keys that no worker got and that blocked a new `Submit`: `undo` of a deleted queue, a restore of an item that a put had given a lease, and an export followed by an import.
+
+**Cause.** An item is a key and an entry that names its create revision. `undo` and an import wrote only keys, and a restore gave every leased key a new create revision.
+
+**Fix.**
+
+- A restore leaves items unchanged.
+- An export describes each item in a bucket of its own. etcd ignores that bucket, but keeps it through restores, defragmentations and snapshots. An import adds the items whose keys still have their create revisions, with their priorities, attempts and policies.
+- From cluster version 6 an item's record has a mark, which a range returns on request. `undo` lists a deleted item, writes the other keys and exits with 1. With `--submit-items` it submits them, with `since_revision`, so that a repetition runs none twice.
+
+**Rejected.** Recognizing items by their names: `shop/items/42` is data. Submitting by default: the history has neither an item's priority and policy, nor whether its deletion was a completion.
+
+**Cost.** About 150 bytes and a second copy of the key per exported item.
+
+**What remains.** An item that was submitted before cluster version 6 has no mark, and its record equals that of data. `undo` restores it as data.
+
+**Tests.** `TestRestoreKeepsItemWithLease`, `TestItemsReturnToTheirQueueAfterExportAndImport`, `TestUndoCommandSubmitsItemsOrNamesThem`.
