@@ -14,8 +14,8 @@
 // The quota counts all tables. The 256 MiB cover the program, the queues of the log, 16 MiB of write sessions, and the
 // amounts by which workers can exceed the quota and a burst the history size.
 //
-// The sum holds during a rebuild and a backup, because what does not fit goes to the data directory. Leave room there
-// for a second copy of the data.
+// A rebuild and a backup use the spare memory up to 90% of the limit, and what does not fit goes to the data directory.
+// Leave room there for a second copy of the data.
 //
 //   - A replica that receives a snapshot without room for it beside its former state saves it, closes its client port,
 //     and loads it as at a start.

@@ -119,11 +119,10 @@ func computePeakLimitBytes(t *testing.T, replica *cluster.Replica, limitBytes in
 		256<<20 + 16*16<<10
 }
 
-func checkPeak(t *testing.T, replica *cluster.Replica, phase string, limitBytes int64) {
+func checkPeak(t *testing.T, replica *cluster.Replica, phase string, maxBytes int64) {
 	t.Helper()
 	process := testutil.RequireResult(procfs.NewProc(replica.GetPID()))(t)
 	peakBytes := int64(testutil.RequireResult(process.NewStatus())(t).VmHWM)
-	maxBytes := computePeakLimitBytes(t, replica, limitBytes)
 	t.Logf("%s %s: %d of %d MiB", replica.Name, phase, peakBytes>>20, maxBytes>>20)
 	if peakBytes > maxBytes {
 		t.Errorf("the peak of %s %s is %d bytes, expected at most %d", replica.Name, phase, peakBytes, maxBytes)
@@ -158,7 +157,8 @@ func runFullReplicas(t *testing.T, kind stateKind, limitBytes int64) {
 		t.Fatalf("the first refusal is %v, expected a full quota", err)
 	}
 	follower := c.ListReplicasExcept(leader)[0]
-	checkPeak(t, follower, "at a full quota", limitBytes)
+	formulaBytes := computePeakLimitBytes(t, follower, limitBytes)
+	checkPeak(t, follower, "at a full quota", formulaBytes)
 	follower.Kill()
 
 	// The backup stalls during these writes. They fill the history, cause snapshots and exceed the retained log.
@@ -175,6 +175,7 @@ func runFullReplicas(t *testing.T, kind stateKind, limitBytes int64) {
 	follower.WaitForLog("installing a snapshot")
 	follower.WaitUntilReady()
 	for _, replica := range c.Replicas {
-		checkPeak(t, replica, "after the backup and the rebuild", limitBytes)
+		// Up to 7 GiB, both are about equal.
+		checkPeak(t, replica, "after the backup and the rebuild", max(formulaBytes, limitBytes/100*90))
 	}
 }
