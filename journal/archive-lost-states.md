@@ -9,6 +9,9 @@
 | A slow archiver kept a healthy one from writing | The loser of a name dropped its entries and waited a second | It keeps those that follow the winner's, and writes at once if they are a second old | `TestArchiverOvertakesSlowOne` |
 | After a segment was archived again, a standby waited for the next base | It kept the former segment's end | It searches again after a bad or missing segment | `TestStandbyFollowsSegmentThatIsArchivedAgain` |
 
+**A bug of the first fix.** A paused archiver can publish a base whose log another one's retention has removed. That base made a missing predecessor look lost, and `archive verify` failed until the next retention.
+`TestRetentionKeepsRecentStatesWithTwoArchivers` failed once that way, as far as its message shows. The archiver now removes such a base at once, and repairs only the predecessor of the last segment (`TestWritesThatOutlastRetentionLeaveArchiveIntact`).
+
 **Cost.** The archiver keeps its last segment in memory, lists up to a `--base-interval` of names every 5 s, and reads once each segment since the newest base that it has not written.
 A segment that is lost before the newest base, or damaged after that check, is found only by `archive verify`.
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"path"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,14 +38,19 @@ type faultStore struct {
 	objectstore.Store
 	fault       atomic.Int32
 	listedCount atomic.Int64
+	// stalledDirectories has the directory of each write that storeStalls has held.
+	stalledDirectories sync.Map
 }
 
 var errStoreDown = errors.New("the store is down")
 
 func (s *faultStore) setFault(fault storeFault) { s.fault.Store(int32(fault)) }
 
-func (s *faultStore) applyFault(ctx context.Context, isWrite bool) error {
+// applyFault takes an empty writtenName for a read.
+func (s *faultStore) applyFault(ctx context.Context, writtenName string) error {
+	isWrite := writtenName != ""
 	for isWrite && storeFault(s.fault.Load()) == storeStalls {
+		s.stalledDirectories.Store(path.Dir(writtenName), true)
 		if !clock.SleepUnlessDone(ctx, 10*time.Millisecond) {
 			return ctx.Err()
 		}
@@ -59,21 +65,21 @@ func (s *faultStore) applyFault(ctx context.Context, isWrite bool) error {
 }
 
 func (s *faultStore) CreateObject(ctx context.Context, name string, content []byte) error {
-	if err := s.applyFault(ctx, true); err != nil {
+	if err := s.applyFault(ctx, name); err != nil {
 		return err
 	}
 	return s.Store.CreateObject(ctx, name, content)
 }
 
 func (s *faultStore) WriteObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	if err := s.applyFault(ctx, true); err != nil {
+	if err := s.applyFault(ctx, name); err != nil {
 		return err
 	}
 	return s.Store.WriteObject(ctx, name, content, size)
 }
 
 func (s *faultStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
-	if err := s.applyFault(ctx, false); err != nil {
+	if err := s.applyFault(ctx, ""); err != nil {
 		return nil, err
 	}
 	return s.Store.OpenObject(ctx, name)
@@ -81,7 +87,7 @@ func (s *faultStore) OpenObject(ctx context.Context, name string) (io.ReadCloser
 
 func (s *faultStore) VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		if err := s.applyFault(ctx, false); err != nil {
+		if err := s.applyFault(ctx, ""); err != nil {
 			yield("", err)
 			return
 		}

@@ -58,6 +58,37 @@ func TestRetentionFreesFullStore(t *testing.T) {
 	verifyArchive(t, location)
 }
 
+func TestWritesThatOutlastRetentionLeaveArchiveIntact(t *testing.T) {
+	t.Parallel()
+	c, location := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	stalled := newLocalArchiver(t, location, c.GetEndpoints()...)
+	stalled.options.BaseInterval = time.Second
+	stalled.startArchiver()
+	_, stopPuts := startPutRecorder(t, c.NewClient())
+	waitUntilArchived(t, c, location)
+	stalled.store.setFault(storeStalls)
+	cluster.WaitUntil(t, "a base and a segment are held", func() error {
+		for _, directory := range []string{"base", "log"} {
+			if _, isStalled := stalled.store.stalledDirectories.Load(directory); !isStalled {
+				return fmt.Errorf("no write to %s is", directory)
+			}
+		}
+		return nil
+	})
+	other := startArchiver(t, c, location, "--base-interval", "1s", "--retention", "1s")
+	waitUntilArchived(t, c, location)
+	putAndArchive(t, c, location, "first")
+	waitForRemoval(t, listObjects(t, location, "log")...)
+	other.Stop()
+	stalled.store.setFault(storeWorks)
+	stopPuts()
+	putAndArchive(t, c, location, "last")
+	cluster.WaitUntil(t, "the archive is intact", func() error {
+		_, err := cluster.RunQuorate("archive", "verify", "--archive", location)
+		return err
+	})
+}
+
 func TestRunningArchiverRepairsLostSegments(t *testing.T) {
 	t.Parallel()
 	c, location := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()

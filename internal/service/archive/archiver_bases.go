@@ -123,10 +123,25 @@ func (w *baseWriter) renewBase(ctx context.Context, endpoint string) (hasStarted
 	if err != nil {
 		return base.Index != 0, err
 	}
+	if isRemoved, err := w.removeIfExpired(ctx, base); isRemoved || err != nil {
+		return false, err
+	}
 	w.creationTimes[base.GetName()] = startTime
 	w.setNewestBase(base)
 	w.options.Logger.Info("archived a base", "name", base.GetName(), "revision", base.Revision)
 	return false, nil
+}
+
+// removeIfExpired removes a new base if another archiver's retention has passed it during its upload, and so removed its log.
+func (w *baseWriter) removeIfExpired(ctx context.Context, base Base) (isRemoved bool, _ error) {
+	if len(w.creationTimes) == 0 {
+		return false, nil
+	}
+	bases, err := w.archive.listOwnBases(ctx)
+	if err != nil || len(bases) < 2 || bases[0] != base || bases[1].Index == base.Index {
+		return false, err
+	}
+	return true, w.options.Store.RemoveObjects(ctx, []string{base.GetName()})
 }
 
 func (a *Archiver) copyBase(ctx context.Context, endpoint string) (base Base, err error) {

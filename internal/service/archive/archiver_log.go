@@ -367,7 +367,7 @@ func (w *logWriter) writeSegment(ctx context.Context, next *segment) error {
 	if w.tail != nil {
 		err := w.archive.checkExistence(ctx, formatSegmentName(getFirstIndex(w.tail)))
 		if errors.Is(err, fs.ErrNotExist) {
-			err = w.replaceLostTail(ctx)
+			err = w.replaceLostTail(ctx, next)
 		}
 		if err != nil {
 			return err
@@ -389,9 +389,12 @@ func (w *logWriter) createSegment(ctx context.Context, s *segment) error {
 	return nil
 }
 
-// replaceLostTail writes the missing predecessor of a new segment again, unless no base needs it. In that case another
-// archiver may have used and removed both names. No reader then uses the new segment, and a listing finds the real end.
-func (w *logWriter) replaceLostTail(ctx context.Context) error {
+// replaceLostTail writes the missing predecessor of next again, if next is the last segment and a base needs both.
+// Otherwise another archiver may have used and removed both names. No reader then uses next, and a listing finds the real end.
+func (w *logWriter) replaceLostTail(ctx context.Context, next *segment) error {
+	for _, err := range w.archive.visitSegments(ctx, getFirstIndex(next)) {
+		return cmp.Or(err, errSuperseded)
+	}
 	bases, err := w.archive.listOwnBases(ctx)
 	if err != nil {
 		return err

@@ -47,7 +47,7 @@ func (a *baseAges) splitExpired(bases []Base, retention, now time.Duration) (exp
 }
 
 // removeExpired removes the expired bases, and then the segments that oldestKept does not need.
-// logWriter.replaceLostTail relies on that order, and on the ascending order of the segments.
+// logWriter.replaceLostTail relies on the ascending order of the segments, and on the last one staying.
 func (a *Archive) removeExpired(ctx context.Context, expired []Base, oldestKept Base) (removedCount int, _ error) {
 	var names []string
 	for _, base := range expired {
