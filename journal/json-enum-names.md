@@ -6,6 +6,6 @@
 
 **Cause.** etcd's methods ignore unknown fields, and protojson's `DiscardUnknown` also drops unknown enum names.
 
-**Fix.** A request is first decoded strictly. Only if that fails is it decoded again without its unknown fields, and searched for unknown names. A request with an unknown field is therefore parsed three times.
+**Fix.** A request is first decoded strictly. Only if that fails is it decoded again without its unknown fields, and searched for unknown names. A request with an unknown field is therefore parsed three times. That made nested lists in an unknown field take six times the memory, as a second tester found, so lists now count as elements.
 
 **Test.** `TestUnknownEnumNameIsRefusedAndUnknownFieldIgnored`.

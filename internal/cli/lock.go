@@ -13,6 +13,9 @@ import (
 	"quorate/internal/supervisor"
 )
 
+// exitTerminated is what a shell reports after SIGTERM.
+const exitTerminated exitCodeError = 143
+
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lock NAME... -- COMMAND [ARGUMENT...]",
@@ -111,6 +114,10 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	}
 	if err := o.confirmTenure(ctx, holder); err != nil {
 		return reportFailure(command, exitLockLost, "lock lost or not confirmed after the command exited with %d: %v", exitCode, err)
+	}
+	// A service manager signals all processes at once, so this check must be the last.
+	if exitCode == 0 && job.HasLaterOutput() && ctx.Err() != nil {
+		return exitTerminated
 	}
 	return exitCodeError(exitCode)
 }

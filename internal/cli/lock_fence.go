@@ -10,11 +10,11 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
+	"quorate/internal/wire"
 )
 
 // fencesVariable holds the fences of all enclosing `lock` commands in JSON, outermost first.
@@ -31,14 +31,17 @@ type fence struct {
 	Lease int64 `json:"lease,string,omitempty"`
 }
 
-// buildComparisons returns the conditions of fences. The other keys of a group prove its token.
-func buildComparisons(fences []fence) (comparisons []clientv3.Cmp) {
-	for index, held := range fences {
+// buildComparisons returns one condition for each of fences. That of a key with a Lease is its lease, and its token is
+// compared too while the default limit of a transaction leaves room beside otherCount comparisons.
+func buildComparisons(fences []fence, otherCount int) (comparisons []clientv3.Cmp) {
+	spareCount := wire.MaxTxnOperations - otherCount - len(fences)
+	for _, held := range fences {
 		key := string(held.Key)
 		if held.Lease != 0 {
 			comparisons = append(comparisons, clientv3.Compare(clientv3.LeaseValue(key), "=", held.Lease))
+			spareCount--
 		}
-		if held.Lease == 0 || index+1 == len(fences) || fences[index+1].Token != held.Token || fences[index+1].Lease != 0 {
+		if held.Lease == 0 || spareCount >= 0 {
 			comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(key), "=", held.Token))
 		}
 	}
@@ -50,14 +53,12 @@ type fenceOptions struct {
 	lockKey      string
 	fencingToken int64
 	lockLease    string
-	flags        *pflag.FlagSet
 }
 
 func (o *fenceOptions) addFenceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.lockKey, "lock-key", "", "write only while this lock key is held with --fencing-token")
 	command.Flags().Int64Var(&o.fencingToken, "fencing-token", 0, "create revision of --lock-key")
 	command.Flags().StringVar(&o.lockLease, "lock-lease", "", "lease of --lock-key in hexadecimal, which a transfer changes")
-	o.flags = command.Flags()
 }
 
 func readInheritedFences() (fences []fence, err error) {
@@ -115,9 +116,9 @@ func (o *fenceOptions) listFences() ([]fence, error) {
 		return fences, nil
 	}
 	named := fence{Key: []byte(lockKey), Token: token}
-	// An enclosing `lock` passes on its own lease, which is not that of a key on the command line.
-	if o.lockLease != "" && err == nil &&
-		(!isFromEnvironment(o.flags.Lookup("lock-lease")) || isFromEnvironment(o.flags.Lookup("lock-key"))) {
+	// The lease that an enclosing `lock` passes on is not that of another key.
+	isInherited := slices.ContainsFunc(fences, func(held fence) bool { return formatLease(held.Lease) == o.lockLease })
+	if o.lockLease != "" && !isInherited && err == nil {
 		named.Lease, err = parseLease("--lock-lease", o.lockLease)
 	}
 	return append(fences, named), err
@@ -150,7 +151,7 @@ func commitFenced(
 	if err != nil {
 		return nil, err
 	}
-	allComparisons := slices.Concat(comparisons, buildComparisons(fences))
+	allComparisons := slices.Concat(comparisons, buildComparisons(fences, len(comparisons)))
 	allReads := slices.Clone(reads)
 	for _, held := range fences {
 		allReads = append(allReads, clientv3.OpGet(string(held.Key), clientv3.WithKeysOnly()))

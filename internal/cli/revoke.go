@@ -64,7 +64,9 @@ func listRequestedRevocations(paths []string, fingerprintText string) (revocatio
 	if (len(paths) == 0) == (fingerprintText == "") {
 		return nil, errors.New("expected either FILE or --key-fingerprint")
 	}
-	if fingerprint, isValid := parseFingerprint(fingerprintText); isValid {
+	if fingerprint, isValid := parseFingerprint(fingerprintText); fingerprint == auth.ComputeFingerprint(nil) {
+		return nil, errors.New("--key-fingerprint is the hash of an empty input, as after a failure of openssl")
+	} else if isValid {
 		return []auth.Revocation{{Fingerprint: fingerprint}}, nil
 	} else if fingerprintText != "" {
 		return nil, fmt.Errorf("--key-fingerprint is %q, expected 64 hexadecimal digits", fingerprintText)

@@ -2,9 +2,12 @@ package supervisor
 
 import (
 	"errors"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/processtree"
 )
 
 // signalExitCodeBase plus a signal's number is the exit code of a process that the signal ended, as in a shell.
@@ -53,6 +56,18 @@ func (d *descendantSet) reapChildren(childID int, continuesAfterChild bool) <-ch
 // hasChildren neither blocks nor reaps. A subreaper without children has no descendant.
 func hasChildren() bool {
 	return !errors.Is(unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
+}
+
+// reapOrphansOfNamespace is the duty of process 1, as which `lock` adopts every orphan of a container.
+func reapOrphansOfNamespace(guardID int) {
+	if os.Getpid() != 1 {
+		return
+	}
+	for _, childID := range processtree.ListChildren(1) {
+		if childID != guardID {
+			_, _ = syscall.Wait4(childID, nil, syscall.WNOHANG, nil)
+		}
+	}
 }
 
 // reapExitedChildren does not block.

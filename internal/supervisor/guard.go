@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/processtree"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	guardPollInterval = 20 * time.Millisecond
 	// groupBindInterval is how often the guard looks for new process groups of the command.
 	groupBindInterval = 200 * time.Millisecond
+	// continuationTimeout is ample for the guard to pass on a SIGCONT.
+	continuationTimeout = 500 * time.Millisecond
 )
 
 // guardSchedule is what `lock` sends its guard again and again. The times are those of clock.ReadBootTime.
@@ -67,6 +70,8 @@ type guardReport struct {
 	IsFinished bool
 	// HasStartFailed means that the guard could not execute the command.
 	HasStartFailed bool
+	// HasLaterOutput means that the command has exited while other processes could still add to its output.
+	HasLaterOutput bool
 }
 
 // ErrNotStarted means that the guard could not execute the command.
@@ -162,11 +167,12 @@ func (g *guard) enforceSchedules(
 			}
 			if !status.Stopped() {
 				exitCode, hasExitCode = getExitCode(status), true
+				g.reportOutputWriters(schedule)
 				// Usually no process remains, and the search for descendants is not needed.
 				continue
 			}
 			if !g.suspension.isActive && !schedule.isSuspended() {
-				g.sendReport(guardReport{StopSignal: int32(status.StopSignal())})
+				g.reportStop(status.StopSignal())
 			}
 		case <-continuations:
 			g.continueCommand(schedule)
@@ -185,10 +191,6 @@ func (g *guard) enforceSchedules(
 		if !isSuspendable {
 			schedule.KillTime = g.terminateIfDue(schedule, now, hasExited)
 		}
-		if hasExitCode && !hasExited && g.isTerminated {
-			// The signals can truncate the output.
-			exitCode = signalExitCodeBase + int(syscall.SIGTERM)
-		}
 		switch isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime); {
 		case isKillDue && isNamespaceInit():
 			// The end of this process kills all others, also those that it may not signal.
@@ -203,6 +205,27 @@ func (g *guard) enforceSchedules(
 			g.retainer.checkDescendants(g.descendants, schedule)
 		}
 	}
+}
+
+// reportOutputWriters follows the command's exit. One after SIGTERM vouches for what that signal did to its output.
+func (g *guard) reportOutputWriters(schedule guardSchedule) {
+	if schedule.IsOutputOpen && !g.isTerminated && hasChildren() {
+		g.sendReport(guardReport{HasLaterOutput: true})
+	}
+}
+
+// reportStop omits a SIGSTOP of an enclosing guard, which this process sees just before it continues the command.
+func (g *guard) reportStop(stopSignal syscall.Signal) {
+	report := guardReport{StopSignal: int32(stopSignal)}
+	if stopSignal != syscall.SIGSTOP {
+		g.sendReport(report)
+		return
+	}
+	time.AfterFunc(continuationTimeout, func() {
+		if stat, err := processtree.ReadStat(g.commandID); err == nil && stat.State == "T" {
+			g.sendReport(report)
+		}
+	})
 }
 
 // continueCommand follows a SIGCONT to this process. An enclosing guard stops the command too, but continues only this

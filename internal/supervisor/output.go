@@ -55,3 +55,7 @@ func (s *Supervisor) stopOutputCopy() {
 		<-s.outputEnd
 	}
 }
+
+// HasLaterOutput reports whether other processes could add to Command.Output after the command's exit. A signal to
+// them truncates it, and neither the exit code nor the end of the pipe shows that.
+func (s *Supervisor) HasLaterOutput() bool { return s.hasLaterOutput }

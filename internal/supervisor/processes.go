@@ -41,11 +41,18 @@ func listProcesses() (entries []processEntry) {
 	}
 }
 
-// isGuard reports whether a process runs RunGuard.
+// isGuard reports whether a process runs RunGuard, and catches SIGCONT in order to pass it on.
 func isGuard(processID int) bool {
 	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", processID))
 	_, arguments, _ := strings.Cut(string(commandLine), "\x00")
-	return strings.HasPrefix(arguments, GuardCommandName+"\x00")
+	if !strings.HasPrefix(arguments, GuardCommandName+"\x00") {
+		return false
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	_, maskText, _ := strings.Cut(string(status), "\nSigCgt:")
+	var caughtMask uint64
+	_, err := fmt.Sscanf(maskText, "%x", &caughtMask)
+	return err == nil && caughtMask&(1<<(unix.SIGCONT-1)) != 0
 }
 
 // CheckProcessFileSystem fails unless /proc lists processes by the IDs with which this one signals them.

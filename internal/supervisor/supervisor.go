@@ -48,6 +48,8 @@ type Supervisor struct {
 	// outputPipe is nil without Command.Output. outputEnd is closed when all of its data has been copied, or after an error.
 	outputPipe *os.File
 	outputEnd  chan struct{}
+	// hasLaterOutput is guardReport.HasLaterOutput.
+	hasLaterOutput bool
 
 	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
 	isLost                bool
@@ -71,7 +73,8 @@ type Command struct {
 	// Input replaces the standard input, unless it is nil.
 	Input *os.File
 	// Output, unless it is nil, receives the standard output through a pipe. The command then lasts until the end of that
-	// pipe, and its exit code is 0 only if Output has received all of it. Output must neither block nor fail.
+	// pipe, and its exit code is 0 only if Output has received all of it. See also HasLaterOutput.
+	// Output must neither block nor fail.
 	Output io.Writer
 	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
 	// other process and, unless it is root, cannot use sudo. Turn it on for a command that needs neither (journal/lock-descendants.md).
@@ -174,6 +177,7 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 		writeMessage(s.schedulePipe, s.schedule)
 		select {
 		case <-time.After(s.schedule.getPollInterval(s.schedule.KillTime)):
+			reapOrphansOfNamespace(s.guardID)
 			if !s.schedule.isSuspended() && !s.wasLostWhileSuspended {
 				s.job.resumeCommand()
 			}
@@ -244,6 +248,8 @@ func (s *Supervisor) handleReport(report guardReport) {
 	switch {
 	case report.HasStartFailed:
 		s.startErr = ErrNotStarted
+	case report.HasLaterOutput:
+		s.hasLaterOutput = true
 	case report.IsOverdue:
 		s.markLost()
 	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted && !s.schedule.isSuspended():

@@ -62,3 +62,33 @@ func TestFailedJobIsNotCompletedAfterUnkillableProcess(t *testing.T) {
 	cluster.WaitForKeyCount(t, client, "q/dead/failing", 1)
 	cluster.WaitForKeyCount(t, client, "out/", 0)
 }
+
+// A service manager signals all processes at once.
+func TestSignalToWorkerAndFilterFailsJob(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "sh", "-c",
+		`sh -c 'while kill -0 $0 2>/dev/null; do sleep 0.05; done; sleep 0.5; echo $$ started >&2; exec sleep 600' $$ &`)
+	filterID := waitForProcessIDs(t, worker)[0]
+	// The pause lets the guard see the end of the filter before it learns of the signal.
+	worker.Pause()
+	worker.SendSignal(syscall.SIGTERM)
+	testutil.RequireNoError(t, syscall.Kill(filterID, syscall.SIGTERM))
+	testutil.WaitUntil(t, "the filter has ended", func() bool { return !isProcessAlive(filterID) })
+	worker.Resume()
+	expectExit(t, worker, 143, ".*")
+	cluster.WaitForKeyCount(t, c.NewClient(), "out/", 0)
+}
+
+func TestJobThatFinishesAfterSignalIsCompleted(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "sh", "-c",
+		`trap 'printf finished; exit 0' TERM; sh -c 'echo started >&2; exec sleep 600' & wait`)
+	worker.WaitForLog("started")
+	worker.SendSignal(syscall.SIGTERM)
+	expectExit(t, worker, 0, ".*")
+	expectExit(t, startCommand(t, c, "get", "out/a", "--raw"), 0, "finished")
+}

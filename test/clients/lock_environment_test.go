@@ -87,3 +87,12 @@ except RuntimeError:
 	holder.Start()
 	expectExit(t, holder, 0, "")
 }
+
+func TestLockCommandAsProcess1ReapsOrphans(t *testing.T) {
+	t.Parallel()
+	// The shell's child becomes one of `lock`, and ends after its command has started.
+	const prefix = `cd "$0"; mkfifo started; cat started & ORPHAN=$! exec "$@"`
+	holder := startPrefixedLock(t, `: > started; while [ -e /proc/$ORPHAN ]; do sleep 0.05; done`,
+		"unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", prefix, t.TempDir())
+	expectExit(t, holder, 0, "")
+}

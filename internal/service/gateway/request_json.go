@@ -116,7 +116,8 @@ func countObjects(text []byte) (objectCount int, err error) {
 	if objectCount = bytes.Count(text, []byte{'{'}); objectCount > maxObjectCount {
 		return 0, status.Errorf(codes.InvalidArgument, "%s: the JSON text has %d objects, expected at most %d", rpctypes.ErrTooManyOps, objectCount, maxObjectCount)
 	}
-	commaCount := bytes.Count(text, []byte{','})
+	// The first element of a list follows its bracket.
+	commaCount := bytes.Count(text, []byte{','}) + bytes.Count(text, []byte{'['})
 	if commaCount > maxCommaCount {
 		return 0, status.Errorf(codes.InvalidArgument,
 			"quorate: the JSON text has %d fields and list elements, expected at most %d", commaCount, maxCommaCount)

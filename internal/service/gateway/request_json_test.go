@@ -23,3 +23,9 @@ func TestUnknownEnumNameIsRefusedAndUnknownFieldIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestNestedListsCountAsElements(t *testing.T) {
+	if _, err := countObjects([]byte(`{"unknown":` + strings.Repeat("[", maxCommaCount+1))); err == nil {
+		t.Error("the lists were accepted")
+	}
+}
