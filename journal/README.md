@@ -213,16 +213,22 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [abandoned-leader](abandoned-leader.md) | A follower abandoned a leader that it could not replace |
 | [canceled-write](canceled-write.md) | A write committed after its client's deadline |
 | [data-loss-evidence](data-loss-evidence.md) | One start erased the evidence that a disk had lost data |
+| [emptied-logs](emptied-logs.md) | With every log lost, an empty store served under the former cluster ID |
+| [first-started-alone](first-started-alone.md) | A replica that had once run alone ignored a later `--cluster` |
+| [foreign-wal](foreign-wal.md) | A replica answered from the `wal/` of a former cluster |
 | [interrupted-wal-repair](interrupted-wal-repair.md) | A crash during a WAL repair discarded the damaged segments |
 | [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
 | [leader-zone-loop](leader-zone-loop.md) | A preferred member that could not win |
 | [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
 | [orphan-snapshot-files](orphan-snapshot-files.md) | Interrupted snapshot saves filled the disk |
 | [pause-with-short-timeout](pause-with-short-timeout.md) | A pause of all replicas caused an election |
+| [pinned-log-size](pinned-log-size.md) | A follower's death during a snapshot filled the leader's disk |
 | [predecessor-disk](predecessor-disk.md) | A disk of the former cluster joined the new one |
 | [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
 | [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
 | [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
+| [reused-seed](reused-seed.md) | An erased replica could not rejoin once no seed was a member |
+| [second-cluster](second-cluster.md) | Empty replicas formed a second cluster beside the real one |
 | [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
 | [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
 | [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
@@ -243,6 +249,9 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [applied-write-rejected](applied-write-rejected.md) | An applied write was reported as rejected |
 | [grpc-go-deadline](grpc-go-deadline.md) | With `--transport grpc-go`, one put was executed six times |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
+| [json-enum-names](json-enum-names.md) | A misspelled enum name inverted a JSON compare |
+| [json-int32](json-int32.md) | A large JSON claim or listing ended a proxy or a replica |
+| [list-elements-before-decoding](list-elements-before-decoding.md) | Long lists were decoded before they were counted |
 | [patroni-demotion](patroni-demotion.md) | One cut-off replica made Patroni demote its primary |
 | [point-read-in-parts](point-read-in-parts.md) | A point read that was sent in parts mixed two versions |
 | [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
@@ -252,9 +261,17 @@ This directory records why Quorate is built as it is. Figures are those of the c
 
 | Entry | Bug |
 |---|---|
+| [barrier-reset](barrier-reset.md) | A late arrival opened a barrier early after a reset |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [completion-revision](completion-revision.md) | Complete returned the revision of the next claim |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
+| [data-key-as-duplicate](data-key-as-duplicate.md) | Submit took deleted data for a duplicate |
+| [dead-idle-workers](dead-idle-workers.md) | Dead idle workers used up an item's attempts |
+| [dead-letter-replaces-key](dead-letter-replaces-key.md) | A dead letter replaced another key |
 | [deleted-guard](deleted-guard.md) | A try-lock was granted beside a holder |
+| [group-ends-in-parts](group-ends-in-parts.md) | A group of locks ended in parts |
+| [job-output-and-exit-code](job-output-and-exit-code.md) | `queue work` completed a failed job, or stored a part of its output |
+| [large-job-lost-in-failover](large-job-lost-in-failover.md) | A failover lost the response of a job above 8 KiB |
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
@@ -263,6 +280,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
+| [lock-unseen-processes](lock-unseen-processes.md) | A process of `quorate lock` ran beside the next holder, and `lock` aborted at a task limit |
 | [lock-watch-refusal](lock-watch-refusal.md) | A waiting `Lock` reported every refused watch as a missing permission |
 | [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
 | [lock-without-watch](lock-without-watch.md) | A holder whose watch waits behind writes misses that its lock is broken |
@@ -271,15 +289,25 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
 | [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
+| [proxies-with-one-name](proxies-with-one-name.md) | A failover failed a write after another proxy of the machine had started |
+| [read-after-group-grant](read-after-group-grant.md) | A range preceded the grant that a timed-out put caused |
+| [recovery-command-mistakes](recovery-command-mistakes.md) | Three mistakes of the recovery tools |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
+| [rewritten-call-key](rewritten-call-key.md) | A restart or a member's removal deleted held locks |
+| [second-holder-after-transfer](second-holder-after-transfer.md) | A lock had two holders after a transfer or beside a share |
+| [second-worker-after-transfer](second-worker-after-transfer.md) | A lease got two workers in one queue |
 | [signal-after-last-descendant](signal-after-last-descendant.md) | The guard signaled a reused group ID after its last descendant |
+| [slow-client-write-order](slow-client-write-order.md) | A slow client's timed-out write overwrote a later one |
 | [stale-wait-marker](stale-wait-marker.md) | A repeated enqueue kept its earlier wait marker |
 | [tied-contenders](tied-contenders.md) | Two contenders of one transaction both held the lock |
 | [timed-out-campaign](timed-out-campaign.md) | A `Campaign` that had timed out overwrote an acknowledged `Proclaim` |
+| [transfer-fence](transfer-fence.md) | A former holder passed the fence after a transfer |
 | [try-lock-before-marker-deletion](try-lock-before-marker-deletion.md) | A lock was granted beside a try-lock that preceded its last write |
+| [verify-first-auth-hash](verify-first-auth-hash.md) | With auth, `archive verify` skipped the first hash of each auth version |
 | [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
+| [wrong-lock-responses](wrong-lock-responses.md) | Three wrong responses of lock calls |
 
 ### Bugs: watches
 
@@ -298,8 +326,10 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | Entry | Bug |
 |---|---|
 | [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
+| [command-without-epoch](command-without-epoch.md) | A timed-out `Proclaim` overwrote a later one |
 | [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
 | [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
+| [proxy-after-restore-and-replacements](proxy-after-restore-and-replacements.md) | Proxies refused a restored cluster for good |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
 | [proxy-earlier-replica-read](proxy-earlier-replica-read.md) | A large serializable read missed its own write on an earlier release |
 | [proxy-exit-delay](proxy-exit-delay.md) | Watchers delayed a proxy's exit by 5 s |
@@ -309,6 +339,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [proxy-large-delete](proxy-large-delete.md) | A large delete delayed a proxy's unrelated watches |
 | [proxy-late-outage-errors](proxy-late-outage-errors.md) | With frozen replicas, reads failed after 14 s instead of 5 s |
 | [proxy-refused-resumption](proxy-refused-resumption.md) | A refusal ended a large Range after a failover |
+| [proxy-remembers-cluster](proxy-remembers-cluster.md) | A restarted proxy followed an empty cluster |
 | [proxy-repeated-fetch](proxy-repeated-fetch.md) | A small proxy fetched a large event many times |
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
@@ -320,12 +351,15 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
 | [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
 | [reads-without-quorum](reads-without-quorum.md) | A proxy refused serializable reads without a quorum |
+| [starting-proxy-cluster-check](starting-proxy-cluster-check.md) | A starting proxy served calls that name another cluster |
+| [stubs-taken-for-grpc-proxy](stubs-taken-for-grpc-proxy.md) | grpc-go's stubs got the header revision 2^63 - 2 |
 | [write-order](write-order.md) | A timed-out write overwrote a later one |
 
 ### Bugs: overload and memory
 
 | Entry | Bug |
 |---|---|
+| [apply-copy-bound](apply-copy-bound.md) | Small requests made apply copy large values until all replicas died |
 | [busy-client-throttled](busy-client-throttled.md) | The byte window throttled a busy client on an idle link |
 | [catch-up-collapse](catch-up-collapse.md) | A backlog of watch events kept itself alive |
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
@@ -334,6 +368,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [cpu-quota](cpu-quota.md) | A replica ignored its CPU quota |
 | [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
 | [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
+| [full-quota-stops-workers](full-quota-stops-workers.md) | A full quota kept workers from emptying a queue |
 | [grpc-go-stream-memory](grpc-go-stream-memory.md) | With `--transport grpc-go`, streams without credentials killed a replica |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
 | [handshake-collapse](handshake-collapse.md) | JSON clients stayed in a cycle of timeouts and handshakes |
@@ -345,16 +380,20 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
 | [mid-size-json-response](mid-size-json-response.md) | A small replica dropped JSON responses of 4 to 8 MiB |
 | [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
+| [queue-item-reservation](queue-item-reservation.md) | Claims doubled a queue's data |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
-| [starved-proxy](starved-proxy.md) | Hosts that moved to a starved rack proxy, and the generator's part in the loop |
 | [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
 | [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
+| [reopening-keeps-state](reopening-keeps-state.md) | A follower that reopened for a snapshot kept both states |
 | [restart-memory](restart-memory.md) | A start exceeded a memory limit of 128 MiB |
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [small-memory-limit](small-memory-limit.md) | A full replica with the most watches exceeded a limit of 128 MiB |
+| [starved-proxy](starved-proxy.md) | Hosts that moved to a starved rack proxy, and the generator's part in the loop |
 | [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
+| [streamed-tables](streamed-tables.md) | A snapshot or backup of a long queue killed the replica |
 | [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
+| [uncounted-tables](uncounted-tables.md) | The quota omitted the tables of locks, and maps kept their largest size |
 | [watch-events-delay-responses](watch-events-delay-responses.md) | Responses waited behind watch events on a narrow link |
 
 ### Bugs: security and auth
@@ -373,6 +412,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |
 | [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
 | [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
+| [revocation-without-effect](revocation-without-effect.md) | `revoke certificate` reported revocations that barred nothing |
 | [revoked-cleanup-token](revoked-cleanup-token.md) | `revoke tokens` stopped a replica's withdrawals |
 | [revoked-proxy-connection](revoked-proxy-connection.md) | Revoking a proxy's replaced certificate failed its workers |
 | [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
@@ -385,42 +425,87 @@ This directory records why Quorate is built as it is. Figures are those of the c
 
 | Entry | Bug |
 |---|---|
+| [asyncio-absorbed-cancellation](asyncio-absorbed-cancellation.md) | An asyncio block worked on after an absorbed cancellation |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
 | [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
+| [false-completion](false-completion.md) | A completion reported success without its writes |
+| [get-stream-retry](get-stream-retry.md) | Go's GetStream had no failover and no new login |
+| [go-context-under-mutex](go-context-under-mutex.md) | The Go client deadlocked under a lock's context |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
+| [handler-spin-after-restore](handler-spin-after-restore.md) | A Go handler spun for ever after a restore |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
+| [idle-producer-submission](idle-producer-submission.md) | An idle producer's submission failed at a failover |
 | [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |
 | [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
+| [mass-cancellation](mass-cancellation.md) | Canceling 50,000 calls ended a Go client's other locks |
+| [moved-group-member](moved-group-member.md) | A holder was not told that a key of its group had left its lease |
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
+| [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
+| [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |
+| [python-change-order](python-change-order.md) | Python's Change listed one key as written and deleted |
+| [python-close-beside-holder](python-close-beside-holder.md) | Closing a Python client released a lock under another task |
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
+| [python-finalizer-deadlock](python-finalizer-deadlock.md) | A finalizer or a signal handler deadlocked the Python package |
+| [python-iterator-end](python-iterator-end.md) | Python's job iterator ended silently |
+| [python-large-list](python-large-list.md) | A large list stopped a Python client's renewals |
+| [python-lost-release](python-lost-release.md) | Python doubted a lock that was held until its release |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
+| [python-nested-guards](python-nested-guards.md) | Nested guards did not outlast a suspension |
+| [python-poller-start](python-poller-start.md) | One failed thread start made a Python process unusable |
+| [python-shared-leader](python-shared-leader.md) | Python's get_leader named a shared holder |
 | [python-stream-after-goaway](python-stream-after-goaway.md) | A rolling restart hung a Python stream for ever |
 | [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
+| [refused-lease-ends-lock](refused-lease-ends-lock.md) | A refused lease ended a healthy Go lock |
+| [rejected-completion](rejected-completion.md) | Rejected completions moved a whole queue to the dead letters |
+| [repeated-proclaim](repeated-proclaim.md) | Go's Proclaim was executed twice |
+| [second-client-context](second-client-context.md) | A second Go client failed under the first one's lock |
+| [shutdown-uses-attempts](shutdown-uses-attempts.md) | A worker's shutdown used up attempts and dropped finished jobs |
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 
 ### Bugs: operator commands and upgrades
 
 | Entry | Bug |
 |---|---|
+| [archive-access](archive-access.md) | The shipped deployments could not use their archive |
+| [archive-long-listing](archive-long-listing.md) | An intact archive could not be restored or continued |
+| [archive-lost-states](archive-lost-states.md) | The archive lost states after ordinary faults |
+| [archive-progress-timeouts](archive-progress-timeouts.md) | The archiver and the standby hung, and a full store was never freed |
+| [archive-time-bounds](archive-time-bounds.md) | Restores to a time, and promotions, lacked writes that they reported |
+| [archiver-clock-jump](archiver-clock-jump.md) | One jump of the archiver's clock had lasting effects |
 | [backup-interrupted-transfer](backup-interrupted-transfer.md) | A backup failed when its replica ended during the transfer |
+| [command-wrong-answers](command-wrong-answers.md) | Three wrong answers of the command line |
 | [contender-index](contender-index.md) | `upgrade finalize` and `member remove` stalled a cluster with many leased keys |
+| [export-unguarded-holder](export-unguarded-holder.md) | After an export, etcd granted a held lock to a try-lock |
 | [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
 | [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
+| [finalize-to-version-6](finalize-to-version-6.md) | Two mistakes of `upgrade finalize` that a sixth version exposed |
 | [import-lagging-member](import-lagging-member.md) | `import` lacked a lease if a member of etcd was cut off |
+| [import-late-write](import-late-write.md) | An import succeeded although etcd changed while it ran |
+| [import-leaseless-holder](import-leaseless-holder.md) | An import dropped a holder without a lease |
 | [import-moved-contender](import-moved-contender.md) | `import` dropped a contender whose lease changed in etcd |
 | [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
+| [items-restored-as-data](items-restored-as-data.md) | Items came back as plain keys, and never ran |
 | [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
 | [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
 | [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |
+| [promotion-beside-growing-archive](promotion-beside-growing-archive.md) | A standby was promoted while its archive grew |
+| [removed-member-directory](removed-member-directory.md) | A restore accepted the directory of a removed member |
 | [replace-after-removal](replace-after-removal.md) | `member replace` did not mention that the replacement was still a learner |
+| [replace-beside-spare](replace-beside-spare.md) | A spare and `member replace` both replaced one voter |
+| [restore-delay-overlap](restore-delay-overlap.md) | The restore delay ended before a holder's TTL |
+| [restore-deletes-data](restore-deletes-data.md) | A restore deleted data that counted as contenders |
+| [restore-memory](restore-memory.md) | A restore held all leased data twice |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
+| [restore-to-submission](restore-to-submission.md) | A restore to a revision turned an unclaimed item into a dead letter |
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
+| [restored-member-list](restored-member-list.md) | A restore left etcd's Go clients without an endpoint |
+| [standby-other-file](standby-other-file.md) | A stray file turned the standby's site into an empty cluster |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
@@ -439,6 +524,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [full-scale-reports](full-scale-reports.md) | Refusals and a slow start that smaller runs did not show |
 | [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
 | [log-repair-test](log-repair-test.md) | A test damaged a value that the WAL did not hold yet |
+| [orphaned-lock-trace](orphaned-lock-trace.md) | The failed check `orphaned_lock` was a stall, not a lost grant |
 | [python-test-ports](python-test-ports.md) | Two servers of a Python test could get the same port |
 | [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
 | [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
+| [unseen-expiry-trace](unseen-expiry-trace.md) | The generator missed the expiry of lost hosts' leases |
