@@ -3,6 +3,7 @@ package compat
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,7 +147,10 @@ func (r *podRunner) findVolume(spec podSpec, name string, host *node) string {
 		case volume.HostPath != nil:
 			return filepath.Join(host.memoryDirectory, name)
 		default:
-			return testutil.MakeMemoryDirectory(r.t)
+			// The kubelet gives an emptyDir that mode.
+			directory := testutil.MakeMemoryDirectory(r.t)
+			testutil.RequireNoError(r.t, os.Chmod(directory, 0o777))
+			return directory
 		}
 	}
 	return filepath.Join(host.diskDirectory, name)
