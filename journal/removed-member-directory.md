@@ -6,8 +6,10 @@
 
 **Cause.** The disk was intact and matched its witness, and nothing else counted as evidence of an old one.
 
-**Fix.** A replica that learns of its removal saves that in `floor` as such evidence. Its log would not do: a member that was down hears of its removal from a peer, and never gets the entry.
+**Fix.** A replica that learns of its removal saves that in the file `removed` as such evidence. Its log would not do: a member that was down hears of its removal from a peer, and never gets the entry.
 A directory whose replica never learned of it, or ran release 0.5 then, is as undetectable as any old one.
+
+**Failed attempt.** The first fix saved the removal in `floor`, with the other evidence of lost data. A tester found that one start with a matching witness cleared it. Another field there would not survive a start of release 0.5.
 
 **Cost.** None.
 

@@ -21,6 +21,8 @@ func (d *diskState) findDataLoss(earlier raft.DataLoss, witness wal.Witness) raf
 	switch {
 	case d.damage != nil:
 		loss.Reason = d.damage.Error()
+	case d.removalMarker != "":
+		loss.Reason = ErrRemoved.Error()
 	case earlier.Reason != "":
 	case !d.hasData():
 		loss.Reason = "it holds no log, or has not caught up since it held none"
@@ -47,17 +49,6 @@ func (d *diskState) checkDataLoss(dataDirectory string, earlier raft.DataLoss, w
 		cause = errors.New(loss.Reason)
 	}
 	return fmt.Errorf("data directory %s %w: %w", dataDirectory, ErrDataLoss, cause)
-}
-
-// saveRemoval records that the cluster commits without this member from now on, so that a restore knows the disk to be old.
-func saveRemoval(config *Config) error {
-	record, err := loadCommitBound(config)
-	if err != nil {
-		return err
-	}
-	record = record.selectCluster(config.ClusterID)
-	record.DataLoss.Reason = ErrRemoved.Error()
-	return saveCommitBound(config, record)
 }
 
 // findMembership returns the latest membership of the snapshot and the log, or nil.

@@ -28,12 +28,17 @@ type diskState struct {
 	damage            error
 	// record may be that of another cluster.
 	record commitBoundRecord
+	// removalMarker is empty unless a member with this directory has learned of its removal.
+	removalMarker string
 }
 
 func readDisk(config *Config) (*diskState, error) {
 	var disk diskState
 	var err error
 	if disk.record, err = loadCommitBound(config); err != nil {
+		return nil, err
+	}
+	if disk.removalMarker, err = loadRemovalMarker(config); err != nil {
 		return nil, err
 	}
 	config.Snapshots.ClusterID = config.ClusterID
@@ -123,6 +128,9 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		if err := saveCommitBound(config, record); err != nil {
 			return fmt.Errorf("save evidence of data loss: %w", err)
 		}
+	}
+	if err := disk.dropFormerRemovalMarker(config); err != nil {
+		return fmt.Errorf("delete removal marker: %w", err)
 	}
 	if !state.IsVerified {
 		config.Logger.Info("no witness matches the disk; this replica counts toward no majority until it is verified",

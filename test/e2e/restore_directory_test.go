@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,9 +47,27 @@ func TestRestoreRefusesDirectoryOfRemovedMember(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	removed := c.Replicas[2]
+	putValue(t, removed.NewClient(), "key", "value")
+	// It learns of its removal from a peer, so its log lacks that entry.
+	removed.Stop()
 	requireOutput(t, "", cluster.RunQuorate, append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(c.Replicas[0].ClientAddress)...)...)
+	removed.Start()
 	requireNoRestartExit(t, removed)
 	arguments := []string{"snapshot", "restore", removed.DataDirectory, "--data-dir", filepath.Join(t.TempDir(), "data")}
+	requireFailure(t, "removed from the cluster", cluster.RunQuorate, arguments...)
+
+	// No peer can repeat the notice.
+	c.Replicas[0].Kill()
+	c.Replicas[1].Kill()
+	removed.Start()
+	cluster.WaitUntil(t, "the removed member has loaded its data", func() error {
+		conn, err := net.Dial("tcp", removed.ClientAddress)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	removed.Kill()
 	requireFailure(t, "removed from the cluster", cluster.RunQuorate, arguments...)
 	requireOutput(t, "revision", cluster.RunQuorate, append(arguments, "--accept-data-loss")...)
 }
