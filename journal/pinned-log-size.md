@@ -8,6 +8,10 @@
 
 **Fix.** That log has its own limit, 16 times the setting itself. The manual now also gives the minimum of 320 MiB, which the ordinary log needs below a setting of 8 MiB.
 
-**Cost.** Under a memory limit of 1 GiB, a transfer starts again after less log than before: 128 MiB instead of 512 at the least.
+With a small setting and a large store, that limit could be less than the snapshot, so a transfer could restart for ever on a link that is faster than the writes.
+The leader therefore keeps at least the size of its keys and history, up to the former 512 MiB, in the space reserved for a further copy of the data.
+Without that cap, a large store's log could compete for the space with a transfer that uses the disk. The first test would have passed without any pinned log; it now reads the pinned entry.
+
+**Cost.** Under a memory limit of 1 GiB, the transfer of a small store starts again after less log than before: 128 MiB instead of 512 at the least.
 
 **Test.** replica: `TestPinnedLogStaysWithinDocumentedSize`.

@@ -60,6 +60,7 @@ func (c *consensusStage) sendSnapshot(header raft.Message) {
 func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
 	logger := s.config.Logger.With("member", formatID(header.To), "index", sent.Position.Index)
 	logger.Info("sending a snapshot")
+	raisePinnedLimit(s.log, s.getAccountedBytes())
 	if s.machine.GetVersion() >= fsm.VersionTenures {
 		sent.AccountedBytes = s.getAccountedBytes()
 	}

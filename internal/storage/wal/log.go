@@ -67,6 +67,8 @@ type Log struct {
 
 	retainedBytes int
 	pinnedBytes   int
+	// minPinnedBytes requires indexMutex.
+	minPinnedBytes int
 	// Only the writer changes index.lastIndex, so it reads that without indexMutex.
 	indexMutex sync.Mutex
 	index      logIndex
@@ -381,9 +383,16 @@ func (l *Log) SetPinnedIndex(index uint64) {
 	l.recycleSegments()
 }
 
+// SetMinPinnedBytes replaces Options.PinnedBytes while byteCount is larger. It may overlap any call.
+func (l *Log) SetMinPinnedBytes(byteCount int64) {
+	l.indexMutex.Lock()
+	defer l.indexMutex.Unlock()
+	l.minPinnedBytes = int(byteCount)
+}
+
 func (l *Log) recycleSegments() {
 	l.indexMutex.Lock()
-	numbers := l.index.dropSegments(l.retainedBytes, l.pinnedBytes)
+	numbers := l.index.dropSegments(l.retainedBytes, max(l.pinnedBytes, l.minPinnedBytes))
 	l.indexMutex.Unlock()
 	if len(numbers) > 0 {
 		l.pool.releaseSegments(numbers)
