@@ -127,8 +127,7 @@ func replaceMember(ctx context.Context, admin *memberAdmin, reference, address s
 	if getFirstAddress(old.PeerURLs) == address {
 		// The membership does not record the role of a predecessor that has been removed.
 		if old.IsLearner && !isLearnerExpected {
-			return fmt.Errorf("member %s already has the peer address %s, but is a learner: "+
-				"if it replaces a voter, run `quorate member promote %[2]s`; otherwise pass --learner", describeMember(old), address)
+			return buildUnpromotedError(ctx, admin, old)
 		}
 		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
 			describeMember(old), address)
@@ -158,6 +157,19 @@ func replaceMember(ctx context.Context, admin *memberAdmin, reference, address s
 		admin.waitForName(ctx, added.ID)
 	}
 	return err
+}
+
+// buildUnpromotedError advises on a replacement whose predecessor is gone. A spare may have taken that one's vote.
+func buildUnpromotedError(ctx context.Context, admin *memberAdmin, learner *pb.Member) error {
+	members, err := admin.listMembers(ctx)
+	if err != nil {
+		return err
+	}
+	voterCount := countVoters(members)
+	return fmt.Errorf("member %s already has the peer address %s, but is a learner, and the cluster has %d voters without it. "+
+		"If it replaces a learner, pass --learner. If a spare has replaced its predecessor, start it with --spare, or run `quorate member remove %[2]s`. "+
+		"Only if the cluster should have %[4]d voters, run `quorate member promote %[2]s`",
+		describeMember(learner), getFirstAddress(learner.PeerURLs), voterCount, voterCount+1)
 }
 
 // checkNotReplaced fails if old is gone and the cluster has regained initialVoterCount voters without added.

@@ -52,6 +52,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	backend.Admin.RegisterVersion(router, s.transport, s.listCertificates)
 	backend.Admin.RegisterCluster(router, admin.ClusterOptions{
 		HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled(), FindClientAddress: s.transport.FindClientAddress,
+		ListUnreachableVoters: s.transport.ListUnreachableVoters,
 	})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.Access.IssueRootToken)

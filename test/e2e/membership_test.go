@@ -182,6 +182,19 @@ func TestUpdateMovesMemberToAnotherPeerAddress(t *testing.T) {
 	requireValue(t, moved.NewClient(), "key", "value")
 }
 
+func TestUpdatesToDeadAddressesKeepQuorum(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	formatDeadAddress := func(replica *cluster.Replica) string {
+		return net.JoinHostPort(replica.Host, fmt.Sprint(cluster.PeerPort+1))
+	}
+	first, second := c.Replicas[0], c.Replicas[1]
+	requireOutput(t, formatDeadAddress(first), c.RunQuorate, "member", "update", first.Name, formatDeadAddress(first))
+	requireFailure(t, "leaves no quorum", c.RunQuorate, "member", "update", second.Name, formatDeadAddress(second))
+	requireOutput(t, first.PeerAddress, c.RunQuorate, "member", "update", first.Name, first.PeerAddress)
+	requireOutput(t, formatDeadAddress(second), c.RunQuorate, "member", "update", second.Name, formatDeadAddress(second))
+}
+
 func TestMembershipRefusals(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})

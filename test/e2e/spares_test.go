@@ -96,4 +96,6 @@ func TestReplaceStopsOnceSpareHasReplacedMember(t *testing.T) {
 	if exitCode := command.WaitForExit(); exitCode == 0 {
 		t.Error("member replace exited with 0, expected a failure")
 	}
+	requireFailure(t, "has 3 voters without it", cluster.RunQuorate, append(
+		[]string{"member", "replace", dead.Name, replacement.PeerAddress}, c.BuildClientFlags(survivors[0].ClientAddress)...)...)
 }

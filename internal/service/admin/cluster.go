@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -29,6 +30,8 @@ type ClusterOptions struct {
 	HasPeerTLS   bool
 	// FindClientAddress, if set, returns the client address of this replica or a connected peer, or "".
 	FindClientAddress func(raft.MemberID) string
+	// ListUnreachableVoters, if set, returns the voters that do not answer at their peer addresses.
+	ListUnreachableVoters func(raft.Membership) raft.Membership
 }
 
 // RegisterCluster adds etcd's Cluster service to router.
@@ -72,6 +75,11 @@ func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeK
 	if member.ID == 0 {
 		return nil, rpctypes.ErrGRPCMemberNotFound
 	}
+	if kind == raft.ChangeUpdate {
+		if err := s.checkAddressUpdate(member); err != nil {
+			return nil, err
+		}
+	}
 	membership, err := s.node.Replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
 	if refusal, isRefused := errors.AsType[raft.ChangeError](err); isRefused {
 		if etcdErr, hasEquivalent := etcdChangeErrors[refusal]; hasEquivalent {
@@ -80,6 +88,26 @@ func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeK
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	return s.convertMembers(membership), node.ConvertError(err)
+}
+
+// checkAddressUpdate refuses a voter's new address if no majority would answer at its addresses. Open connections hide that until they end.
+// One voter may always be absent, because it moves only after the update. The caller's authorization has passed a read barrier.
+func (s *clusterService) checkAddressUpdate(update raft.Member) error {
+	membership := slices.Clone(s.node.Replica.GetCommittedMembership())
+	index := slices.IndexFunc(membership, func(member raft.Member) bool { return member.ID == update.ID })
+	if s.options.ListUnreachableVoters == nil || index < 0 || membership[index].IsLearner || membership[index].PeerAddress == update.PeerAddress {
+		return nil
+	}
+	isUnchanged := func(member raft.Member) bool { return member.ID != update.ID }
+	wasUnreachable := func() bool { return len(s.options.ListUnreachableVoters(raft.Membership{membership[index]})) > 0 }
+	updated := slices.Clone(membership)
+	updated[index].PeerAddress = update.PeerAddress
+	unreachable := s.options.ListUnreachableVoters(updated)
+	if membership.CountVoters()-len(unreachable) >= membership.GetQuorumSize() || !slices.ContainsFunc(unreachable, isUnchanged) || wasUnreachable() {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "the voters %s would not answer at their peer addresses, which leaves no quorum: "+
+		"start them there, or correct their addresses first", peer.FormatSeeds(unreachable))
 }
 
 // parsePeerURLs returns the HOST:PORT of the only URL.

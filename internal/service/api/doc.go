@@ -27,8 +27,8 @@
 //   - Election Observe: It reports every leader and value in order, or fails with the compaction error.
 //   - Cluster MemberAdd, MemberUpdate: A member has exactly one peer URL. A cluster of one replica cannot grow: back it
 //     up and restore it.
-//   - Cluster MemberRemove, MemberPromote: A change that would lose the quorum fails with FailedPrecondition and the
-//     reason.
+//   - Cluster MemberRemove, MemberPromote, MemberUpdate: A change that would lose the quorum fails with
+//     FailedPrecondition and the reason.
 //   - Cluster MemberList: URLs have the scheme of the replica that answers. A proxy reports its own client URL for each
 //     member.
 //   - Maintenance Status: dbSize is the store's memory, and dbSizeInUse the size of the current keys. `errors` says why

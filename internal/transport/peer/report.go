@@ -3,6 +3,7 @@ package peer
 import (
 	"encoding/json"
 	"fmt"
+	"sync"
 
 	"quorate/internal/raft"
 )
@@ -30,6 +31,24 @@ func (t *Transport) FetchReport(member raft.Member) (json.RawMessage, error) {
 func (t *Transport) FetchTasks(member raft.Member) ([]string, error) {
 	remote, err := t.queryMember(member, purposeDiscovery)
 	return remote.Tasks, err
+}
+
+// ListUnreachableVoters returns the voters of membership, this replica included, that do not answer a new connection to their addresses.
+func (t *Transport) ListUnreachableVoters(membership raft.Membership) (unreachable raft.Membership) {
+	failures := make([]error, len(membership))
+	var queries sync.WaitGroup
+	for index, member := range membership {
+		if !member.IsLearner {
+			queries.Go(func() { _, failures[index] = t.queryMember(member, purposeDiscovery) })
+		}
+	}
+	queries.Wait()
+	for index, member := range membership {
+		if failures[index] != nil {
+			unreachable = append(unreachable, member)
+		}
+	}
+	return unreachable
 }
 
 func (t *Transport) queryMember(member raft.Member, queryPurpose purpose) (hello, error) {
