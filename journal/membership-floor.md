@@ -48,6 +48,7 @@ although both machines still had their witnesses. The floor and the voters are n
 - An old disk starts with the recorded floor. One machine that has not rebooted is enough, because a revival needs every vote.
 - An empty replica forms a new cluster only if every recorded voter answers and is empty. The record applies only under the same `--cluster`,
   so a smaller cluster in the same directories does not wait for a larger predecessor. The message names the file whose removal ends the wait.
+  That exception was [narrowed later](retired-machines-form-cluster.md).
 
 ## What no protocol survives
 

@@ -8,6 +8,9 @@
 
 **Fix.** Discovery also omits a cluster that neither answers under a seed's name nor has a member at the replica's address.
 
+A tester then gave the unrelated member the seed's name. So a cluster with this replica's name and address also outweighs one that has no member there and lacks some other seed.
+One that has every other seed may be the intended cluster, which has not added the replica yet, so the replica still waits then.
+
 **Cost.** None.
 
-**Test.** peer: `TestUnrelatedClusterAtFormerSeedIsIgnored`.
+**Test.** peer: `TestUnrelatedClusterAtFormerSeedIsIgnored`, `TestUnrelatedClusterWithNameOfFormerSeedIsIgnored`.

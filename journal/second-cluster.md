@@ -20,6 +20,8 @@ counted from the start of the process, and did not apply to a single seed.
 
 **Rejected.** Forgetting a sighting when `--cluster` changes, as the record beside the witness does: a dropped flag is one of the triggers. Saving the sightings of peers: an operator could then remove them only with all replicas stopped.
 
+[retired-machines-form-cluster.md](retired-machines-form-cluster.md) and [sighting-propagation.md](sighting-propagation.md) correct this fix.
+
 **What remains.** If every seed is empty and rebooted, and none hears from a member before they have formed a cluster, that execution equals a first start ([membership-floor.md](membership-floor.md)).
 
 **Cost.** The first start of a single replica takes 300 ms longer, and that of a cluster up to 800 ms. An empty cluster in place of one that a replica has seen needs all former members, or the removal of a file.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -42,20 +43,31 @@ var errClusterErased = errors.New("before this replica received an entry, every 
 // detectErasedCluster handles replicas that are erased in turn. The first ones join the cluster of
 // the last, and then wait for entries that no disk holds. Had all been erased at once, they would have formed a new cluster.
 // It also ends a new cluster that a member has refused in favor of an existing one, because the first election needs that member.
+// That holds after a restart too, or the cluster would stay ready for that member's next loss of its disk.
 func (s *server) detectErasedCluster(ctx context.Context, stopServer context.CancelCauseFunc) {
+	if hasQuarantinedFiles(s.config.DataDirectory) {
+		return
+	}
 	for clock.SleepUnlessDone(ctx, waitReportDelay) {
 		log := s.replica.SummarizeLog()
-		if s.peerOptions.HasData || log.LastIndex > 0 {
+		hasCommitted := log.CommitBound.IsAbove(0, 0)
+		if (s.peerOptions.HasData && hasCommitted) || log.LastIndex > 0 {
 			return
 		}
 		canNeverElect := s.transport.HasMemberInOtherCluster
-		if log.CommitBound.IsAbove(0, 0) {
+		if hasCommitted {
 			canNeverElect = s.transport.AreAllMembersEmpty
 		}
 		if !s.replica.HasLeader() && canNeverElect() {
 			stopServer(errClusterErased)
 		}
 	}
+}
+
+// hasQuarantinedFiles reports whether dataDirectory holds damaged files, which may be all that remains of committed entries.
+func hasQuarantinedFiles(dataDirectory string) bool {
+	paths, _ := fs.Glob(os.DirFS(dataDirectory), "*/*.damaged")
+	return len(paths) > 0
 }
 
 // leaveErasedCluster removes the identity and the WAL of the stopped replica, unless an entry has arrived after all.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"quorate/internal/raft"
 	"quorate/internal/storage/wal"
@@ -27,7 +28,7 @@ type membershipRecord struct {
 	Voters      raft.Membership  `json:"voters"`
 }
 
-// loadMembershipRecord sets the FormerCluster of peerOptions. Another --cluster describes another cluster.
+// loadMembershipRecord sets the FormerCluster of peerOptions.
 func (s *server) loadMembershipRecord() error {
 	witnessPath, err := wal.PrepareWitnessPath(s.config.WitnessDirectory, s.config.DataDirectory)
 	if err != nil {
@@ -42,12 +43,12 @@ func (s *server) loadMembershipRecord() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("load %s: %w", record.path, err)
 	}
-	seeds := peer.FormatSeeds(s.peerOptions.Seeds)
-	if record.Seeds == seeds {
-		s.peerOptions.FormerCluster = raft.Sighting{ClusterID: record.ClusterID, Members: record.Voters}
+	// The erased disk was the only one of a single replica, whose address may have changed since.
+	if wasSingleReplica := len(record.Voters) == 1 && !strings.Contains(record.Seeds, ","); !wasSingleReplica {
+		s.peerOptions.FormerCluster = raft.Sighting{ClusterID: record.ClusterID, Members: record.Voters, Seeds: record.Seeds}
 		s.peerOptions.FormerClusterPath = record.path
 	}
-	record.Seeds = seeds
+	record.Seeds = peer.FormatSeeds(s.peerOptions.Seeds)
 	return nil
 }
 

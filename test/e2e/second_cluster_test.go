@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,7 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/datadir"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/peer"
 	"quorate/test/cluster"
 )
 
@@ -97,4 +101,33 @@ func TestReplicasWithoutLogsKeepTheirCluster(t *testing.T) {
 	if output, err := c.RunQuorate("put", "key", "later", "--timeout", "3s"); err == nil {
 		t.Fatalf("put succeeded with %q, expected the cluster to wait", output)
 	}
+}
+
+// The machine has not rebooted, and no member dials it.
+func TestErasedMemberWithOtherSeedsFormsNoCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	putValue(t, c.NewClient(), "key", "value")
+	erased := c.Replicas[0]
+	requireValue(t, erased.NewClient(), "key", "value")
+	killAll(c)
+	erased.WipeDisk()
+	setSeeds(erased, erased.Name+"="+erased.PeerAddress)
+	erased.Start()
+	waitForReadinessText(t, erased, "may hold its data")
+}
+
+// n1 has formed a cluster with n2 and restarted, while n2 has gone to another cluster.
+func TestRestartedReplicaLeavesClusterThatCanNeverElect(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ReplicaCount: 2})
+	first, second := c.Replicas[0], c.Replicas[1]
+	directory := testutil.RequireResult(datadir.Create(first.DataDirectory))(t)
+	seeds := testutil.RequireResult(peer.ParseSeeds([]string{c.FormatSeeds()}))(t)
+	testutil.RequireNoError(t, errors.Join(directory.SaveIdentity(peer.NewIdentity(seeds, first.Name, uint32(fsm.NewestVersion))), directory.Close()))
+	setSeeds(second, second.Name+"="+second.PeerAddress)
+	second.Start()
+	second.WaitUntilReady()
+	first.Start()
+	waitForReadinessText(t, first, "has no member with the peer address")
 }

@@ -46,8 +46,7 @@ func (d *Discovery) adoptIdentity(o *observations) (raft.Identity, error) {
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.
 	case !isMember:
-		return raft.Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`. "+
-			"To use this replica for another cluster, stop it, empty its data directory and change --cluster", source.ClusterID, d.options.PeerAddress)
+		return raft.Identity{}, d.buildNonMemberError(o, source.ClusterID)
 	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
 		return raft.Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
 	case !isCurrent && len(loaded) == len(members) && !slices.ContainsFunc(members, reachesCommitBound):
@@ -57,13 +56,24 @@ func (d *Discovery) adoptIdentity(o *observations) (raft.Identity, error) {
 		return raft.Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
 			cmp.Or(strings.Join(o.listSilentVoters(membership, d.options.PeerAddress), ", "), "an election"))
 	}
-	if !slices.ContainsFunc(members, hello.isEstablished) {
+	if !o.hasEstablishedCluster() {
 		// Joining takes part in forming this cluster.
 		if err := d.checkSightings(o); err != nil {
 			return raft.Identity{}, err
 		}
 	}
 	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: d.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
+}
+
+// buildNonMemberError explains how to join clusterID, and how to leave it aside.
+func (d *Discovery) buildNonMemberError(o *observations, clusterID uint64) error {
+	if !d.isContactedDirectly(o, clusterID) {
+		return fmt.Errorf("cluster %x has no member with the peer address %s and none in --cluster, but was seen earlier and still runs. "+
+			"To start an empty cluster beside it, remove these files while all their replicas are stopped: %s",
+			clusterID, d.options.PeerAddress, strings.Join(d.listSightingFiles(o), ", "))
+	}
+	return fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`. "+
+		"To use this replica for another cluster, stop it, empty its data directory and change --cluster", clusterID, d.options.PeerAddress)
 }
 
 // omitOtherClusters keeps only the clusters that match the flags, if there is one: they answer at a seed under that seed's name, and have
@@ -93,6 +103,33 @@ func (o *observations) omitOtherClusters(options *Options) {
 	}
 	o.keepClusters(isRelated)
 	o.keepClusters(matchesFlags)
+	o.omitClustersAtReusedSeeds(options)
+}
+
+// omitClustersAtReusedSeeds prefers a cluster that has a member with this replica's name and address to one that lacks some other seed.
+// A cluster with every other seed may be the intended one, which has not added this replica yet.
+func (o *observations) omitClustersAtReusedSeeds(options *Options) {
+	isKept, hasOwnCluster := map[uint64]bool{}, false
+	for _, remote := range o.listMembers() {
+		membership := slices.Concat(remote.Log.Membership, remote.Membership)
+		isMissing := func(seed raft.Member) bool {
+			_, isMember := findMemberAt(membership, seed.PeerAddress)
+			return !isMember && seed.PeerAddress != options.PeerAddress
+		}
+		isMisnamed := func(seed raft.Member) bool {
+			member, isMember := findMemberAt(membership, seed.PeerAddress)
+			return isMember && member.Name != "" && member.Name != seed.Name
+		}
+		own, isMember := findMemberAt(membership, options.PeerAddress)
+		isOwn := isMember && own.Name == options.Name && !slices.ContainsFunc(options.Seeds, isMisnamed)
+		hasOwnCluster = hasOwnCluster || isOwn
+		if isMember || !slices.ContainsFunc(options.Seeds, isMissing) {
+			isKept[remote.ClusterID] = true
+		}
+	}
+	if hasOwnCluster {
+		o.keepClusters(isKept)
+	}
 }
 
 // keepClusters omits the hellos of all other clusters, unless isKept is empty.

@@ -21,6 +21,8 @@ const (
 	maxRecordedCallers = 64
 )
 
+var errNotFormed = errors.New("has not yet formed the cluster")
+
 // Hello describes a replica to the peers of Discovery.
 type Hello = hello
 
@@ -38,6 +40,8 @@ type Discovery struct {
 	// emptyRoundCount counts the latest consecutive rounds that found no obstacle to a new cluster.
 	emptyRoundCount int
 	savedSightings  []raft.Sighting
+	// formerCluster is Options.FormerCluster, unless the machine has been reassigned since.
+	formerCluster raft.Sighting
 
 	mutex sync.Mutex
 	// callers holds the hellos of the members that have dialed in since the previous round.
@@ -48,10 +52,12 @@ type Discovery struct {
 
 // NewDiscovery keeps options, which must not change.
 func NewDiscovery(options *Options, query QueryFunc) *Discovery {
-	return &Discovery{
-		options: options, query: query, callers: map[raft.MemberID]hello{},
-		sightings: slices.Clone(options.Sightings), savedSightings: options.Sightings,
+	d := &Discovery{options: options, query: query, callers: map[raft.MemberID]hello{}, savedSightings: options.Sightings}
+	d.sightings = slices.DeleteFunc(slices.Clone(options.Sightings), d.isReassignedSince)
+	if !d.isReassignedSince(options.FormerCluster) {
+		d.formerCluster = options.FormerCluster
 	}
+	return d
 }
 
 // BuildHello returns the hello of the replica while it has no identity.
@@ -77,15 +83,16 @@ func (d *Discovery) RunRound() (raft.Identity, error) {
 	o := d.queryPeers()
 	saveErr := d.saveSightings(o)
 	identity, err := d.chooseIdentity(o)
-	if err = errors.Join(saveErr, err); err != nil || len(o.listMembers()) > 0 {
+	// Every seed waits for callers, because the first one may run release 0.5, and the callers may know only another.
+	if saveErr != nil || (err != nil && !errors.Is(err, errNotFormed)) || o.hasEstablishedCluster() {
 		d.emptyRoundCount = 0
-		return identity, err
+		return identity, errors.Join(saveErr, err)
 	}
 	d.emptyRoundCount++
-	if d.emptyRoundCount <= int(d.getCallerWait()/DiscoveryInterval) {
+	if err == nil && d.emptyRoundCount <= int(d.getCallerWait()/DiscoveryInterval) {
 		return raft.Identity{}, errors.New("an existing cluster may still dial in")
 	}
-	return identity, nil
+	return identity, err
 }
 
 // getCallerWait returns the time in which the members of an existing cluster dial a seed that has just started.
@@ -170,7 +177,7 @@ func (o *observations) listUnqueriedAddresses(members raft.Membership, ownAddres
 // queryPeers asks the seeds, and then the members that they name, which may know a newer membership.
 func (d *Discovery) queryPeers() *observations {
 	o, ownAddress := newObservations(), d.options.PeerAddress
-	d.queryAddresses(o, o.listUnqueriedAddresses(slices.Concat(d.options.Seeds, d.options.FormerCluster.Members), ownAddress), false)
+	d.queryAddresses(o, o.listUnqueriedAddresses(slices.Concat(d.options.Seeds, d.formerCluster.Members), ownAddress), false)
 	d.mutex.Lock()
 	for _, id := range slices.Sorted(maps.Keys(d.callers)) {
 		o.callers = append(o.callers, d.callers[id])
@@ -262,7 +269,7 @@ func (d *Discovery) chooseIdentity(o *observations) (raft.Identity, error) {
 		return raft.Identity{}, err
 	}
 	if seeds[0].Name != d.options.Name {
-		return raft.Identity{}, fmt.Errorf("every member is empty, and %s has not yet formed the cluster: see its log", seeds[0].Name)
+		return raft.Identity{}, fmt.Errorf("every member is empty, and %s %w: see its log", seeds[0].Name, errNotFormed)
 	}
 	return NewIdentity(seeds, d.options.Name, version), nil
 }

@@ -41,6 +41,7 @@ func TestEmptyReplicaDoesNotAdoptIDOfRunningMember(t *testing.T) {
 	}
 	nodes[0].startMember(t, testClusterID, membership)
 	nodes[1].startMember(t, testClusterID, membership)
+	nodes[0].updateState(func(state *nodeState) { state.appliedIndex, state.log.LastIndex = 1, 1 })
 	empty.options.Seeds = membership
 	empty.openTransport(t)
 	ctx, cancel := context.WithCancel(t.Context())

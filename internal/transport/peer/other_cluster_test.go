@@ -72,3 +72,14 @@ func TestMemberNoticesThatPeerHasJoinedOtherCluster(t *testing.T) {
 		t.Error("the member of another cluster was not noticed")
 	}
 }
+
+func TestUnrelatedClusterWithNameOfFormerSeedIsIgnored(t *testing.T) {
+	own := buildScriptedHello(1, "n4", 5, "n3", "n4", "n5")
+	own.IsConfirmed = true
+	peers := scriptedPeers{"n1:1": buildScriptedHello(2, "n1", 5, "n1", "n6", "n7"), "n4:1": own}
+	d := peers.newDiscovery("n3", "n1=n1:1,n2=n2:1,n3=n3:1")
+	d.RecordCaller(own)
+	if identity, err := d.RunRound(); err != nil || identity.ClusterID != 1 {
+		t.Fatalf("discovery gave %+v, %v; expected cluster 1", identity, err)
+	}
+}

@@ -25,12 +25,70 @@ func (h hello) isEstablished() bool {
 		h.CommitBound.IsAbove(0, 0) || h.Log.CommitBound.IsAbove(0, 0))
 }
 
+// hasEstablishedCluster is true only on evidence, which a member that is loading does not give.
+func (o *observations) hasEstablishedCluster() bool {
+	return slices.ContainsFunc(o.listMembers(), func(remote hello) bool { return !remote.IsLoading && remote.isEstablished() })
+}
+
+// isReassignedSince reports whether the seeds name other machines, and none that was a seed or a member at sighting.
+// Neither a missing --cluster nor an updated list of the same cluster does that.
+func (d *Discovery) isReassignedSince(sighting raft.Sighting) bool {
+	formerSeeds, _ := ParseSeeds([]string{sighting.Seeds})
+	if len(formerSeeds) == 0 || len(d.options.Seeds) < 2 {
+		return false
+	}
+	formerMachines := slices.Concat(formerSeeds, sighting.Members)
+	return !slices.ContainsFunc(d.options.Seeds, func(seed raft.Member) bool {
+		_, isFormer := findMemberAt(formerMachines, seed.PeerAddress)
+		return isFormer && seed.PeerAddress != d.options.PeerAddress
+	})
+}
+
+// isContactedDirectly reports whether a member of clusterID has dialed in or answered at a seed.
+func (d *Discovery) isContactedDirectly(o *observations, clusterID uint64) bool {
+	return slices.ContainsFunc(o.callers, func(remote hello) bool { return remote.ClusterID == clusterID }) ||
+		slices.ContainsFunc(d.options.Seeds, func(seed raft.Member) bool { return o.responses[seed.PeerAddress].ClusterID == clusterID })
+}
+
+// listRecordableMembers omits the clusters that only a peer has seen, with another --cluster.
+// Their copies would return to that peer after the removal of its file.
+func (d *Discovery) listRecordableMembers(o *observations) []hello {
+	isSighted, seedList := map[uint64]bool{}, FormatSeeds(d.options.Seeds)
+	for _, sighting := range d.listOwnSightings() {
+		isSighted[sighting.ClusterID] = true
+	}
+	for _, sender := range o.responses {
+		for _, sighting := range sender.Sightings {
+			if sighting.Seeds == seedList {
+				isSighted[sighting.ClusterID] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(o.listMembers(), func(remote hello) bool {
+		return !isSighted[remote.ClusterID] && !d.isContactedDirectly(o, remote.ClusterID)
+	})
+}
+
+// listSightingFiles names each file of this replica and of the responders that holds a sighting.
+func (d *Discovery) listSightingFiles(o *observations) (files []string) {
+	for _, sender := range slices.Insert(o.listResponses(), 0, d.BuildHello()) {
+		for _, sighting := range sender.Sightings {
+			files = append(files, sighting.Path+" on "+sender.Name)
+		}
+	}
+	return slices.Compact(files)
+}
+
 // recordSighting requires mutex. Only a confirmed membership removes members, because any other may be obsolete.
 func (d *Discovery) recordSighting(remote hello) {
 	index := slices.IndexFunc(d.sightings, func(known raft.Sighting) bool { return known.ClusterID == remote.ClusterID })
 	if index < 0 {
 		index = len(d.sightings)
-		d.sightings = append(d.sightings, raft.Sighting{ClusterID: remote.ClusterID})
+		seedList := FormatSeeds(d.options.Seeds)
+		if remote.ClusterID == d.formerCluster.ClusterID {
+			seedList = d.formerCluster.Seeds
+		}
+		d.sightings = append(d.sightings, raft.Sighting{ClusterID: remote.ClusterID, Seeds: seedList})
 	}
 	var members raft.Membership
 	for _, member := range slices.Concat(remote.Log.Membership, remote.Membership) {
@@ -45,9 +103,10 @@ func (d *Discovery) recordSighting(remote hello) {
 
 // saveSightings records the clusters of a round, and saves them with those of the callers.
 func (d *Discovery) saveSightings(o *observations) error {
+	members := d.listRecordableMembers(o)
 	d.mutex.Lock()
 	for _, isConfirmed := range []bool{false, true} {
-		for _, remote := range o.listMembers() {
+		for _, remote := range members {
 			if remote.IsConfirmed == isConfirmed {
 				d.recordSighting(remote)
 			}
@@ -67,7 +126,7 @@ func (d *Discovery) saveSightings(o *observations) error {
 }
 
 func (d *Discovery) listOwnSightings() (announced []announcedSighting) {
-	if former := d.options.FormerCluster; len(former.Members) > 0 {
+	if former := d.formerCluster; len(former.Members) > 0 {
 		announced = append(announced, announcedSighting{former, d.options.FormerClusterPath})
 	}
 	d.mutex.Lock()

@@ -97,3 +97,58 @@ func TestMemberOfExistingClusterJoinsNoNewOne(t *testing.T) {
 		t.Fatalf("discovery gave %+v, %v; expected cluster 1", identity, err)
 	}
 }
+
+// n1 runs release 0.5, and has formed cluster 2 before a member of cluster 1 has dialed n2.
+func TestNewClusterIsJoinedOnlyAfterWaitForCallers(t *testing.T) {
+	peers := scriptedPeers{"n1:1": buildScriptedHello(2, "n1", 0, "n1", "n2")}
+	d := peers.newDiscovery("n2", "n1=n1:1,n2=n2:1")
+	for range d.getCallerWait() / DiscoveryInterval {
+		if identity, err := d.RunRound(); err == nil {
+			t.Fatalf("discovery gave %+v before the end of the wait for callers", identity)
+		}
+	}
+	d.RecordCaller(buildScriptedHello(1, "n3", 5, "n2", "n3", "n4"))
+	requireRoundsWait(t, d, "n3 (n3:1) was a member of cluster 1")
+}
+
+func TestSeedsWaitForCallersConcurrently(t *testing.T) {
+	const seedList = "n1=n1:1,n2=n2:1"
+	peers := scriptedPeers{}
+	peers["n1:1"] = peers.newDiscovery("n1", seedList).BuildHello()
+	d := peers.newDiscovery("n2", seedList)
+	requireRoundsWait(t, d, "n1 has not yet formed")
+	peers["n1:1"] = buildScriptedHello(2, "n1", 0, "n1", "n2")
+	if identity, err := d.RunRound(); err != nil || identity.ClusterID != 2 {
+		t.Fatalf("discovery gave %+v, %v; expected cluster 2", identity, err)
+	}
+}
+
+func TestPeerSightingIsCopiedOnlyUnderSameSeeds(t *testing.T) {
+	const seedList = "n1=n1:1,n2=n2:1"
+	existing := buildScriptedHello(1, "n3", 5, "n3")
+	for sightingSeeds, isCopied := range map[string]bool{seedList: true, "n2=n2:1,n3=n3:1": false} {
+		peers := scriptedPeers{"n3:1": existing}
+		second := peers.newDiscovery("n2", seedList).BuildHello()
+		second.Sightings = []announcedSighting{{raft.Sighting{ClusterID: 1, Members: existing.Membership, Seeds: sightingSeeds}, "/data/seen"}}
+		peers["n2:1"] = second
+		d := peers.newDiscovery("n1", seedList)
+		requireRoundsWait(t, d, "/data/seen on n2")
+		peers["n2:1"] = peers.newDiscovery("n2", seedList).BuildHello()
+		if _, err := runRounds(d); (err != nil) != isCopied {
+			t.Errorf("after the removal of a sighting with the seeds %s, discovery gave the error %v; expected a wait: %t", sightingSeeds, err, isCopied)
+		}
+	}
+}
+
+func TestSightingEndsOnlyWithUnrelatedSeeds(t *testing.T) {
+	sighting := raft.Sighting{ClusterID: 1, Members: buildScriptedHello(1, "n4", 5, "n3", "n4").Membership, Seeds: "n1=n1:1,n2=n2:1,n3=n3:1"}
+	for seedList, expectedCount := range map[string]int{
+		sighting.Seeds: 2, "n1=n1:1": 2, "n1=n1:1,n2=n2:1": 2, "n1=n1:1,n4=n4:1,n5=n5:1": 2, "n1=n1:1,n2=other:1": 0,
+	} {
+		options := scriptedPeers{}.newDiscovery("n1", seedList).options
+		options.Sightings, options.FormerCluster = []raft.Sighting{sighting}, sighting
+		if actualCount := len(NewDiscovery(options, nil).BuildHello().Sightings); actualCount != expectedCount {
+			t.Errorf("with --cluster %s the hello has %d sightings, expected %d", seedList, actualCount, expectedCount)
+		}
+	}
+}
