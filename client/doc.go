@@ -21,7 +21,7 @@
 // which `quorate locks` shows. With auth, it needs read and write permission for the key NAME and the prefix NAME/.
 //
 // Locks need cluster version 5. Taking a free lock is one commit, and so is each handover. The key NAME stays free for
-// data.
+// data without a lease.
 //
 // A client's locks share one lease, so thousands of them cost one renewal. Concurrent calls for one name, queue or set
 // of LockAny take a lease each. GetLease and DeferRevocation move a lock to a lease of its own, which Unlock revokes. A

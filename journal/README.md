@@ -227,9 +227,11 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
 | [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
 | [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
+| [retired-machines-form-cluster](retired-machines-form-cluster.md) | An erased member joined a cluster that retired machines of release 0.5 had formed |
 | [reused-seed](reused-seed.md) | An erased replica could not rejoin once no seed was a member |
 | [second-cluster](second-cluster.md) | Empty replicas formed a second cluster beside the real one |
 | [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
+| [sighting-propagation](sighting-propagation.md) | One machine's sighting kept an unrelated cluster from forming |
 | [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
 | [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
 | [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
@@ -263,6 +265,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 |---|---|
 | [barrier-reset](barrier-reset.md) | A late arrival opened a barrier early after a reset |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [commands-sent-twice](commands-sent-twice.md) | Which commands can be sent twice |
 | [completion-revision](completion-revision.md) | Complete returned the revision of the next claim |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
 | [data-key-as-duplicate](data-key-as-duplicate.md) | Submit took deleted data for a duplicate |
@@ -278,6 +281,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
+| [lock-in-scripts](lock-in-scripts.md) | `quorate lock` misbehaved under `timeout`, a pager, Ctrl-C and an outage |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
 | [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
 | [lock-unseen-processes](lock-unseen-processes.md) | A process of `quorate lock` ran beside the next holder, and `lock` aborted at a task limit |
@@ -491,6 +495,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
 | [items-restored-as-data](items-restored-as-data.md) | Items came back as plain keys, and never ran |
 | [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
+| [member-update-dead-addresses](member-update-dead-addresses.md) | `member update` accepted dead addresses for every voter |
 | [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
 | [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |

@@ -1,4 +1,4 @@
-# Three wrong answers of the command line
+# Wrong answers of the command line
 
 **Found by** a tester (a model) that wrote none of the code.
 
@@ -16,3 +16,14 @@
 |---|---|---|---|
 | In a loop over a file of passwords, the second `user add` set a fragment of another line | A buffered reader took 144 bytes from the shared descriptor | It reads one byte at a time | `TestEachUserCommandReadsOnlyItsLineOfPasswords` |
 | A timed-out `role add`, `user add` or `member add` did not say that it may have been applied | Only the Go package's calls had that error | The interceptor of etcd's client records a write that reached a connection without a definite answer | `TestUnansweredAdministrativeWriteMayHaveBeenApplied` |
+
+## Four more, from the first testers
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `user passwd` printed `password changed` for a user of `--no-password`, and set none | Apply ignores the hash, as etcd does | The replica refuses it before the proposal |
+| `grant-permission write` after `read` removed the read permission without a word | A role has one permission per range, as in etcd | The output names the replaced one. Merging them would leave no way to narrow a permission |
+| `dev` never became ready on the directory of a cluster of another size | The further replicas are no members | It refuses, and names the size |
+| `locks` printed 4 GB for one long key | Every row was padded to it | Every table leaves a row with over 1 KiB of cells unaligned |
+
+The tests are `TestCommandsRefuseOrNameWhatHasNoEffect` and `TestLongLockNamePadsNoOtherRow`.

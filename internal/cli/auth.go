@@ -62,6 +62,8 @@ type authChange struct {
 	Change string `json:"change"`
 	User   string `json:"user,omitempty"`
 	Role   string `json:"role,omitempty"`
+	// ReplacedType is that of the permission for the same keys, which a grant has removed.
+	ReplacedType string `json:"replaced_type,omitempty"`
 }
 
 func (c authChange) printText(output io.Writer) error {
@@ -71,6 +73,9 @@ func (c authChange) printText(output io.Writer) error {
 	}
 	if c.Role != "" {
 		subjects = append(subjects, "role "+quoteUnprintable([]byte(c.Role)))
+	}
+	if c.ReplacedType != "" {
+		c.Change += ", in place of " + c.ReplacedType
 	}
 	_, err := fmt.Fprintf(output, "%s: %s\n", strings.Join(subjects, ", "), c.Change)
 	return err

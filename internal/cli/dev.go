@@ -64,6 +64,9 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 	if d.replicaCount < 1 || d.replicaCount > devMaxReplicas {
 		return fmt.Errorf("--replicas is %d, expected 1 to %d", d.replicaCount, devMaxReplicas)
 	}
+	if err := d.checkStoredReplicaCount(); err != nil {
+		return err
+	}
 	if err := d.checkPorts(); err != nil {
 		return err
 	}
@@ -116,6 +119,28 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 	}
 	fmt.Fprintf(output, "ready: %s\n", strings.Join(endpoints, ","))
 	return reportExits(ctx, output, exits)
+}
+
+// checkStoredReplicaCount refuses the directory of a cluster of another size, which would never become ready.
+// It counts the logs, because a replica's directory may have been erased.
+func (d *devCluster) checkStoredReplicaCount() error {
+	if d.dataDirectory == "" {
+		return nil
+	}
+	storedCount, hasData := 0, false
+	for index := range devMaxReplicas {
+		path := filepath.Join(d.dataDirectory, launcher.FormatMemberName(index))
+		if _, err := os.Stat(path + ".log"); err == nil {
+			storedCount = index + 1
+		}
+		_, err := os.Stat(path)
+		hasData = hasData || err == nil
+	}
+	if hasData && storedCount != 0 && storedCount != d.replicaCount {
+		return fmt.Errorf("--data-dir %s has a cluster of %d replicas: pass --replicas %d, or another directory",
+			d.dataDirectory, storedCount, storedCount)
+	}
+	return nil
 }
 
 // checkPorts keeps another server on the same ports from passing as a ready replica.

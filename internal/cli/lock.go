@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,6 +63,7 @@ func newLockCommand() *cobra.Command {
 		acquire := func(store *client.Client, ctx context.Context, _ string) (*client.Lock, error) {
 			return resources.acquireNames(ctx, store, names)
 		}
+		defer options.passOnKeyboardInterrupt()
 		return options.runAsHolder(command, names[0], acquire, func(holder *client.Lock) error {
 			err := options.runUnderGuard(command, holder, *program)
 			if resources.transfers && holder.Context().Err() == nil {
@@ -77,12 +80,29 @@ func newLockCommand() *cobra.Command {
 	return command
 }
 
+// notifyOfTermination returns a context that the first termination signal ends. Another one ends this process, whose
+// guard then kills the command, unless it follows at once: `timeout` signals both its child and its process group.
+func notifyOfTermination(ctx context.Context) (context.Context, context.CancelFunc) {
+	const repetitionInterval = time.Second
+	ctx, stopSignals := signal.NotifyContext(ctx, supervisor.ListTerminationSignals()...)
+	context.AfterFunc(ctx, func() { time.AfterFunc(repetitionInterval, stopSignals) })
+	return ctx, stopSignals
+}
+
+// passOnKeyboardInterrupt follows the release. Ctrl-C has reached only the command, so a script would run its next line.
+func (o *holderOptions) passOnKeyboardInterrupt() {
+	if o.wasInterruptedByKeyboard && !signal.Ignored(syscall.SIGINT) {
+		signal.Reset(syscall.SIGINT)
+		_ = syscall.Kill(0, syscall.SIGINT)
+		// Another thread may handle the signal, and a shell stops only if its child has died of it.
+		time.Sleep(time.Second)
+	}
+}
+
 // runUnderGuard runs program as the child of a guard process. All its descendants end before the lock is released or can expire.
 func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Lock, program supervisor.Command) error {
-	ctx, stopSignals := signal.NotifyContext(command.Context(), supervisor.ListTerminationSignals()...)
+	ctx, stopSignals := notifyOfTermination(command.Context())
 	defer stopSignals()
-	// A second signal ends this process, and the guard then kills the command.
-	context.AfterFunc(ctx, stopSignals)
 	var environment []string
 	err := o.runWhileHeld(ctx, holder, func(ctx context.Context) (err error) {
 		environment, err = buildHolderEnvironment(ctx, holder)

@@ -104,6 +104,9 @@ func (o *holderOptions) runAsHolder(
 func (o *waitOptions) waitForName(
 	command *cobra.Command, locks *client.Client, name, timeoutText string, wait func(context.Context) error,
 ) error {
+	if command.Flags().Changed("wait-timeout") && o.waitTimeout <= 0 {
+		return fmt.Errorf("--wait-timeout is %v, expected a positive duration such as 1s: omit it to wait without a limit", o.waitTimeout)
+	}
 	if err := o.checkEndpoints(command.Context(), locks, name); err != nil {
 		return err
 	}

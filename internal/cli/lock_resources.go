@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -78,20 +80,7 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 	if slices.Contains(names, "") {
 		return nil, errors.New("the name is empty")
 	}
-	session, err := store.NewSession(ctx)
-	if err != nil {
-		return nil, err
-	}
-	key := names[0] + successorSuffix
-	response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-		Then(clientv3.OpPut(key, "", clientv3.WithLease(session.GetLease()))).Commit()
-	if err != nil {
-		return nil, err
-	}
-	if !response.Succeeded {
-		return nil, fmt.Errorf("the key %q exists, so another successor already waits", key)
-	}
-	holder, err := session.AdoptLock(ctx)
+	holder, err := waitAsSuccessor(ctx, store, names[0]+successorSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +99,36 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 	defer cancel()
 	_ = holder.Proclaim(proclaimCtx, store.GetOwner())
 	return holder, nil
+}
+
+// waitAsSuccessor announces a new lease in key after each outage that has ended the former one's session.
+func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*client.Lock, error) {
+	for formerLease := clientv3.NoLease; ; {
+		session, err := store.NewSession(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if formerLease != clientv3.NoLease {
+			// This deletes key, and releases a lock that was transferred meanwhile.
+			request := &etcdserverpb.LeaseRevokeRequest{ID: int64(formerLease)}
+			_, err := etcdserverpb.NewLeaseClient(store.GetConnection()).LeaseRevoke(ctx, request)
+			if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
+				return nil, err
+			}
+		}
+		formerLease = session.GetLease()
+		response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+			Then(clientv3.OpPut(key, "", clientv3.WithLease(formerLease))).Commit()
+		if err != nil {
+			return nil, err
+		}
+		if !response.Succeeded {
+			return nil, fmt.Errorf("the key %q exists, so another successor already waits", key)
+		}
+		if holder, err := session.AdoptLock(ctx); !errors.Is(err, client.ErrLeaseUnconfirmed) {
+			return holder, err
+		}
+	}
 }
 
 // transferLock passes holder to the successor of the first of names that it holds, if there is one.

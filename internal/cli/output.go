@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -106,8 +107,22 @@ func selectEncoding(data []byte) (text *string, binary []byte) {
 }
 
 // newTableWriter aligns cells that are separated by tabs.
-func newTableWriter(output io.Writer) *tabwriter.Writer {
-	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+// maxAlignedBytes bounds the padding of a table's rows, which one long key would otherwise add to each.
+const maxAlignedBytes = 1 << 10
+
+// tableWriter leaves a row with long cells unaligned. Each write must hold whole cells of one row.
+type tableWriter struct{ *tabwriter.Writer }
+
+func newTableWriter(output io.Writer) tableWriter {
+	return tableWriter{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+}
+
+func (w tableWriter) Write(row []byte) (int, error) {
+	if bytes.LastIndexByte(row, '\t') <= maxAlignedBytes {
+		return w.Writer.Write(row)
+	}
+	_, err := w.Writer.Write(bytes.ReplaceAll(row, []byte("\t"), []byte("  ")))
+	return len(row), err
 }
 
 func formatSize(byteCount int64, isEstimated bool) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strconv"
 	"strings"
 
@@ -71,9 +70,8 @@ func newQueueWorkCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		ctx, stopSignals := signal.NotifyContext(command.Context(), supervisor.ListTerminationSignals()...)
+		ctx, stopSignals := notifyOfTermination(command.Context())
 		defer stopSignals()
-		context.AfterFunc(ctx, stopSignals)
 		command.SetContext(ctx)
 		return options.runJobs(command, store, arguments[0])
 	}

@@ -25,6 +25,7 @@ func newRoleCommand() *cobra.Command {
 	var keys permissionRange
 	grant := group.addSubcommand("grant-permission ROLE read|write|readwrite KEY [END]",
 		"Permit a role to use a key, a prefix, or the keys from KEY up to but excluding END", keys.grantPermission)
+	grant.Long = grant.Short + ".\n\nIt replaces the role's permission for the same keys, so use readwrite for both."
 	grant.Example = "  quorate role grant-permission workers readwrite jobs/ --prefix"
 	revoke := group.addSubcommand("revoke-permission ROLE KEY [END]",
 		"Remove the permission that was granted with the same KEY, END and --prefix", keys.revokePermission)
@@ -63,10 +64,22 @@ func (r *permissionRange) grantPermission(ctx context.Context, client clientv3.A
 		return nil, fmt.Errorf("permission type is %q, expected read, write or readwrite", arguments[1])
 	}
 	key, end, err := r.parseArguments(arguments[2:])
-	if err == nil {
-		_, err = client.RoleGrantPermission(ctx, arguments[0], key, end, permissionType)
+	if err != nil {
+		return nil, err
 	}
-	return authChange{Change: "permission granted", Role: arguments[0]}, err
+	previous, err := client.RoleGet(ctx, arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	change := authChange{Change: "permission granted", Role: arguments[0]}
+	for _, permission := range previous.Perm {
+		isOtherType := permission.PermType != authpb.Permission_Type(permissionType)
+		if isOtherType && string(permission.Key) == key && string(permission.RangeEnd) == end {
+			change.ReplacedType = convertPermission(permission).Type
+		}
+	}
+	_, err = client.RoleGrantPermission(ctx, arguments[0], key, end, permissionType)
+	return change, err
 }
 
 func (r *permissionRange) revokePermission(ctx context.Context, client clientv3.Auth, arguments []string) (authOutput, error) {

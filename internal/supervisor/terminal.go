@@ -21,9 +21,12 @@ type jobControl struct {
 
 // openJobControl lends the terminal from the start only if it is the command's input. Otherwise
 // this may be a background command of a script, and the command gets the terminal when it needs it.
+// The same holds if the output is a pipe, whose reader may be a pager in this process's group.
 func openJobControl(input *os.File) *jobControl {
 	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	return &jobControl{terminal: terminal, isLent: input == os.Stdin && isInForeground(syscall.Stdin)}
+	output, err := os.Stdout.Stat()
+	isPiped := err == nil && output.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+	return &jobControl{terminal: terminal, isLent: input == os.Stdin && !isPiped && isInForeground(syscall.Stdin)}
 }
 
 func isInForeground(terminal int) bool {

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -113,5 +115,76 @@ func TestUnansweredAdministrativeWriteMayHaveBeenApplied(t *testing.T) {
 		if err == nil || strings.Contains(err.Error(), sentence) != isExpected {
 			t.Errorf("%s returned %v, expected a failure for which %q is %t", commandLine, err, sentence, isExpected)
 		}
+	}
+}
+
+func TestTwoSignalsAtOnceLeaveTimeForCleanup(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	holder := startCommand(t, c, "lock", "job", "--", "sh", "-c",
+		`trap 'sleep 1; echo cleaned; exit 3' TERM; sh -c 'echo started; exec sleep 90' & wait`)
+	holder.WaitForLog("started")
+	for range 10 {
+		holder.SendSignal(syscall.SIGTERM)
+		time.Sleep(time.Millisecond)
+	}
+	expectExit(t, holder, 3, "started.*cleaned")
+}
+
+func TestSuccessorOutlastsOutage(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	holder := startHolder(t, c, "service", "--transfer", "--ttl", "10m")
+	successor := startCommand(t, c, "lock", "service", "--adopt", "--ttl", "4s", "--", "echo", "adopted")
+	client := c.NewClient()
+	cluster.WaitForKeyCount(t, client, "service/successor", 1)
+	revision := testutil.RequireResult(client.Get(t.Context(), "service/successor"))(t).Header.Revision
+	c.Replicas[0].Pause()
+	time.Sleep(4 * time.Second)
+	c.Replicas[0].Resume()
+	testutil.WaitUntil(t, "the successor is announced again", func() bool {
+		response, err := client.Get(t.Context(), "service/successor")
+		return !successor.IsRunning() || err == nil && response.Count == 1 && response.Kvs[0].CreateRevision > revision
+	})
+	holder.SendSignal(syscall.SIGTERM)
+	expectExit(t, successor, 0, ".*adopted")
+}
+
+func TestCommandsRefuseOrNameWhatHasNoEffect(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	devDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(devDirectory, "n1"), 0o700))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(devDirectory, "n3.log"), nil, 0o600))
+	for _, step := range []struct {
+		commandLine  string
+		expectedCode int
+		pattern      string
+	}{
+		{"lock job --wait-timeout 0 -- true", 1, ".*--wait-timeout is 0s, expected a positive duration.*"},
+		{"role add r", 0, ".*"},
+		{"role grant-permission r read key", 0, "role r: permission granted"},
+		{"role grant-permission r write key", 0, "role r: permission granted, in place of read"},
+		{"user add host --no-password", 0, ".*"},
+		{"dev --base-port 1 --data-dir " + devDirectory, 1, ".*has a cluster of 3 replicas.*"},
+	} {
+		expectExit(t, startCommand(t, c, strings.Fields(step.commandLine)...), step.expectedCode, step.pattern)
+	}
+	if _, err := c.NewClient().UserChangePassword(t.Context(), "host", "password"); !strings.Contains(fmt.Sprint(err), "cannot have one") {
+		t.Errorf("setting the password of a user without one returned %v, expected a refusal", err)
+	}
+}
+
+func TestLongLockNamePadsNoOtherRow(t *testing.T) {
+	t.Parallel()
+	const nameBytes = 100_000
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client := c.NewClient()
+	leaseID := grantLease(t, client)
+	for _, name := range []string{"a", "b", strings.Repeat("c", nameBytes)} {
+		testutil.RequireResult(callLock(t.Context(), client, name, leaseID))(t)
+	}
+	if output := testutil.RequireResult(c.RunQuorate("locks"))(t); len(output) < nameBytes || len(output) > 2*nameBytes {
+		t.Errorf("the table has %d bytes, expected little more than the long name's %d", len(output), nameBytes)
 	}
 }

@@ -86,3 +86,24 @@ func TestKeyboardInterruptOfJobWithTerminalEndsQueueWorker(t *testing.T) {
 	terminal.writeInput("\x03")
 	terminal.waitForLog(fmt.Sprintf("input\ncode %d", 128+syscall.SIGINT))
 }
+
+func TestLockCommandLeavesTerminalToPager(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`"$0" lock job -- sh -c 'echo page; until grep -q key "$0"; do sleep 0.05; done' "$1" | `+
+			`{ read page; echo "$page" >> "$1"; read key < /dev/tty; echo "$key" >> "$1"; }; echo "codes ${PIPESTATUS[*]}" >> "$1"`)
+	terminal.waitForLog("page")
+	terminal.writeInput("key\n")
+	terminal.waitForLog("page\nkey\ncodes 0 0")
+}
+
+func TestKeyboardInterruptOfLockCommandEndsScript(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	terminal := startShell(t, c, `trap 'echo "script ended" >> "$1"' EXIT; `+
+		`bash -c '"$0" lock job -- sh -c "echo started; exec sleep 90"; echo "next line"' "$0" >> "$1"`)
+	terminal.waitForLog("started")
+	terminal.writeInput("\x03")
+	terminal.waitForLog("started\nscript ended")
+	cluster.WaitForKeyCount(t, c.NewClient(), "job/", 0)
+}

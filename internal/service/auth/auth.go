@@ -62,6 +62,12 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	logOutcome := s.audit.BeginAction(ctx, "auth."+string(change.Operation), describeChange(change)...)
 	defer func() { logOutcome(err) }()
 	caller, err := s.access.ConfirmRoot(ctx)
+	if err == nil && change.Operation == auth.ChangePassword && (password != nil || len(change.PasswordHash) > 0) {
+		if user := caller.State.Users.Find(change.User); user != nil && user.HasNoPassword {
+			err = status.Errorf(codes.FailedPrecondition,
+				"quorate: user %.256q was added without a password, and cannot have one: delete it and add it again", change.User)
+		}
+	}
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
 	}
