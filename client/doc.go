@@ -11,7 +11,8 @@
 //   - Context(): Run the protected work under it. The context that is passed to Lock limits only the wait.
 //   - `Commit(ctx, operations...)`: A transaction that applies only while the lock is held, or ErrLockLost. Without
 //     operations, it confirms that the lock has been held since its grant.
-//   - Tenure: The fencing token, for other systems. Token identifies the lock's keys, and outlasts a transfer.
+//   - Token: The fencing token, for other systems. A transfer keeps it, so all holders of a lock that is transferred
+//     send their Tenure instead.
 //   - Unlock(): Call it when the work has stopped: it releases the lock at once. After an error, the lock is released
 //     when its lease expires.
 //   - `Transfer(ctx, lease)`: Unlock that passes the lock, with its token, to a successor. That creates a session,

@@ -37,7 +37,7 @@ type Lock struct {
 	// Token is the create revision of Key. It grows from each grant to the next, and a Transfer keeps it.
 	Token int64
 	// Tenure is the revision at which this holder got the lock. It grows from each holder to the next, also across a
-	// Transfer, so send it to other systems as the fencing token.
+	// Transfer. Send it to other systems only if all holders do: it can exceed the next holder's Token.
 	Tenure int64
 
 	client *Client

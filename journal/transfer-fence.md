@@ -17,3 +17,5 @@
 **Cost.** A `Proclaim`, a mark or a move between the holder's own leases fails the next fenced write once, and the client repeats it. A program that compares only the create revision still cannot tell the two holders apart.
 
 **Test.** `TestFenceOfFormerHolderFailsAfterTransfer`.
+
+**The manual's first advice was wrong.** The pages of the packages said to send the tenure, and the others the token. A tester (a model) followed both: a holder sent its tenure 6, and its successor the token 4, because a token is the revision of queueing. The token is again the value to send, as every program of 0.5 does. Only a lock that is transferred needs the tenure, for all its holders together. A tenure that equals the token without a transfer would not help, since a waiter's token can be below an earlier holder's transfer.

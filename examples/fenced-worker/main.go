@@ -50,6 +50,6 @@ func incrementCounter(store *client.Client) error {
 	if _, err := lock.Commit(lock.Context(), clientv3.OpPut("counter", strconv.Itoa(counter+1))); err != nil {
 		return err
 	}
-	fmt.Printf("counter=%d token=%d\n", counter+1, lock.Tenure)
+	fmt.Printf("counter=%d token=%d\n", counter+1, lock.Token)
 	return nil
 }

@@ -42,7 +42,7 @@ func leadUntilSignal(store *client.Client, candidate string) error {
 	if _, err := leadership.Commit(ctx, clientv3.OpPut("schedule-owner", candidate)); err != nil {
 		return err
 	}
-	fmt.Printf("%s leads with token %d\n", candidate, leadership.Tenure)
+	fmt.Printf("%s leads with token %d\n", candidate, leadership.Token)
 	select {
 	case <-ctx.Done():
 		return nil
