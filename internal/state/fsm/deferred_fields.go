@@ -108,5 +108,5 @@ func (d *DeferredResponse) isStorable(version Version) bool {
 		_, isBreak := d.message.(*coordinationpb.BreakResponse)
 		return isBreak && version >= VersionTenures
 	}
-	return version >= VersionTenures || (version >= VersionQuotas && d.scans[0].kind < operationJob)
+	return version >= VersionTenures || version >= VersionQuotas && (len(d.scans) == 0 || d.scans[0].kind < operationJob)
 }

@@ -45,7 +45,8 @@ class BaseHolder(BaseSession):
         self.key = decode_key(contender.fences[0].key)
         #: The create revision of key. It grows from each grant to the next, and a transfer keeps it.
         self.token: int = contender.fences[0].token
-        #: The fencing token for other systems. It grows from each holder to the next, also across a transfer.
+        #: It grows from each holder to the next, also across a transfer. Send it to other systems only if all
+        #: holders do, because it can exceed the next holder's token.
         self.tenure = contender.tenure
 
     @run_as_call
