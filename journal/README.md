@@ -396,6 +396,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [starved-proxy](starved-proxy.md) | Hosts that moved to a starved rack proxy, and the generator's part in the loop |
 | [stream-limit-breaks-grpcio](stream-limit-breaks-grpcio.md) | A lower stream limit made Python clients spin or hang |
 | [streamed-tables](streamed-tables.md) | A snapshot or backup of a long queue killed the replica |
+| [rebuild-during-replay](rebuild-during-replay.md) | A follower that was rebuilt during its replay held two states |
 | [throttled-proxy](throttled-proxy.md) | A throttled rack proxy answers too late |
 | [uncounted-tables](uncounted-tables.md) | The quota omitted the tables of locks, and maps kept their largest size |
 | [watch-events-delay-responses](watch-events-delay-responses.md) | Responses waited behind watch events on a narrow link |

@@ -16,6 +16,8 @@
 
 **Rejected.** Keeping an exhausted item in its queue until its dead letter fits would need a new state, and a way to notice room.
 
+**Open.** Claims' copies can take a prefix to about twice its quota (`TestKnownIssueClaimsExceedTheQuotaOfTheirPrefix`). Reserving each copy, as `--quota` does, would refuse the item of 60% above. Granting only while the copy fits would let one long job stop all other workers, and many queues of one item would still double. Not counting the copies would only hide them. A fix needs jobs that refer to their item, which the workers of 0.5 cannot read.
+
 **Cost.** The data can exceed `--quota` by the reserve, and by one more each for leases and claims. At a full quota, a write is decoded twice and reads up to 1,024 keys of its deletes.
 
 **Tests.** `TestNewWorkersEmptyAQueueThatHasFilledTheDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullPrefix` and `TestDeadLettersStayWithinTheQuotasOfTheirPrefixes`.

@@ -14,7 +14,7 @@ With that, four of seventeen kinds of state still peaked at 928 to 944 MiB again
 | 3 GiB | Keys, groups, items with long IDs | 2,247 MiB | 2,763 MiB |
 | 8 GiB | Groups, items with long IDs | 7,269 MiB on the rebuilt follower with groups, and otherwise 5,793 | 7,224 MiB |
 
-At 8 GiB the quota is half of the limit, so the formula is below 90% of the limit, up to which transfers and the collector use spare memory. The allocations behind that one excess were not traced. Limiting the collector to the formula would make it run continuously beside many connections, so the manual now states the 90%, and the test on processes allows it after the transfers.
+`journal/rebuild-during-replay.md` has the cause of that one excess, and the peaks after its fix.
 
 **Cost.** The state machine's 17 handover benchmarks took 0.96 times their former time, as the geometric mean of the best of three alternating runs, and single ones 0.82 to 1.25 times. Jobs took 0.97 times. The machine was so busy that runs of one build differed by up to 70%, so a cost below about 20% would not show. That includes all other changes of version 6.
 

@@ -86,8 +86,10 @@ type Config struct {
 	MaxPendingBytes int64
 	// MaxStateBytes is the memory for the state and for the snapshots in transfer, which use the disk beyond it.
 	MaxStateBytes int64
-	WAL           wal.Options
-	Snapshots     snapshot.Options
+	// InstallReserveBytes is the memory beyond MaxStateBytes for a received snapshot.
+	InstallReserveBytes int64
+	WAL                 wal.Options
+	Snapshots           snapshot.Options
 
 	// ObserveSync, if set, receives the duration of every WAL write.
 	ObserveSync func(time.Duration)

@@ -3,6 +3,10 @@ package replica
 import (
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/testutil"
 )
 
 func TestSnapshotWaitsForTheCompactionOfAHistoryAboveTheMemory(t *testing.T) {
@@ -23,6 +27,26 @@ func TestSnapshotWaitsForTheCompactionOfAHistoryAboveTheMemory(t *testing.T) {
 	} {
 		if actual := excess.delaysSnapshot(config, step.historyMiB<<20, step.now); actual != step.isDelayed {
 			t.Errorf("the delay in step %d is %v, expected %v", index, actual, step.isDelayed)
+		}
+	}
+}
+
+func TestApplyStartsNoSnapshotOfAHistoryAboveTheMemory(t *testing.T) {
+	config := newTestConfig()
+	config.MaxStateBytes = 1 << 20
+	r := startReplica(t, config)
+	put := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 1<<20)}
+	for range minExcessBytes>>20 + 8 {
+		testutil.RequireNoError(t, r.Propose(encodePut(t, put), PriorityNormal, nil))
+		r.stepUntilIdle()
+		put.Value, put.IgnoreValue = nil, true
+	}
+	r.apply.config.SnapshotLogBytes = 1
+	for _, historyBytes := range []int64{1 << 20, minExcessBytes} {
+		r.apply.config.HistoryBytes = historyBytes
+		r.apply.startSnapshotIfDue()
+		if isSaving := r.periodicSave.isSaving.Load(); isSaving != (historyBytes == minExcessBytes) {
+			t.Errorf("isSaving is %v with a HistoryBytes of %d", isSaving, historyBytes)
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 			return err
 		}
 	}
+	r.recoveredCommitIndex = state.HardState.Commit
 	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
 	if disk.recovered.OmitsCommands {
 		if err := r.replayFromDisk(disk.log, &state); err != nil {

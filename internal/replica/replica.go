@@ -36,6 +36,8 @@ type Replica struct {
 	apply     *applyStage
 	steps     [StageCount]func() error
 	transfers *transfers
+	// recoveredCommitIndex is constant after Open.
+	recoveredCommitIndex uint64
 	// isApplyBusy selects the cores of the loops of Run.
 	isApplyBusy atomic.Bool
 }
@@ -46,7 +48,10 @@ func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica
 	p.admission.extraByteCost = computeExtraByteCost(config.MaxPendingBytes)
 	p.periodicSave.getWALBytes, p.periodicSave.wakeStorage = log.GetAppendedBytes, p.signals[StageStorage].Notify
 	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, log: log, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
-	r.transfers = &transfers{snapshots, r.apply.machine, config.MaxStateBytes}
+	r.transfers = &transfers{
+		snapshots: snapshots, machine: r.apply.machine, maxStateBytes: config.MaxStateBytes,
+		installReserveBytes: config.InstallReserveBytes, getMaxReplayedBytes: r.getMaxReplayedBytes,
+	}
 	r.storage = &storageStage{pipeline: p, log: log, reportSaved: r.consensus.reportSaved}
 	r.steps = [StageCount]func() error{
 		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },

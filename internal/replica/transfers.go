@@ -21,9 +21,20 @@ const (
 
 // transfers keeps the snapshots that a replica sends and receives within Config.MaxStateBytes.
 type transfers struct {
-	snapshots     *snapshot.Store
-	machine       *fsm.Machine
-	maxStateBytes int64
+	snapshots           *snapshot.Store
+	machine             *fsm.Machine
+	maxStateBytes       int64
+	installReserveBytes int64
+	getMaxReplayedBytes func() int64
+}
+
+// getMaxReplayedBytes returns the size to which the replay of the recovered log can take the state, or 0 after that
+// replay. The size of the log is no bound, because a command can add 50 times its length.
+func (r *Replica) getMaxReplayedBytes() int64 {
+	if r.config.QuotaBytes == 0 || r.appliedIndex.Load() >= r.recoveredCommitIndex {
+		return 0
+	}
+	return r.config.QuotaBytes + r.config.HistoryBytes
 }
 
 func (t *transfers) getStateBytes() int64 {
@@ -38,9 +49,10 @@ func (t *transfers) getAccountedBytes() int64 {
 
 // fitsInMemory is also true if the present state is so small that dropping it would not help.
 func (t *transfers) fitsInMemory(snapshotBytes int64) bool {
-	stateBytes := t.getStateBytes()
+	// Apply installs the snapshot after the entries that precede it.
+	stateBytes := max(t.getMaxReplayedBytes(), t.getStateBytes())
 	return stateBytes <= t.maxStateBytes/TransferReserveDivisor ||
-		snapshotBytes+snapshotBytes/100*StateOverheadPercent <= t.maxStateBytes-stateBytes
+		snapshotBytes+snapshotBytes/100*StateOverheadPercent-t.installReserveBytes <= t.maxStateBytes-stateBytes
 }
 
 func (t *transfers) newOutgoing(s *snapshot.Snapshot, activity string) *snapshot.Outgoing {

@@ -25,3 +25,22 @@ func TestSmallerSnapshotDoesNotCancelReopening(t *testing.T) {
 		t.Fatalf("the storage stage returned %v, expected %v", err, ErrReopenNeeded)
 	}
 }
+
+func TestReplayingReplicaReservesMemoryForAFullState(t *testing.T) {
+	config := newTestConfig()
+	config.QuotaBytes, config.HistoryBytes, config.MaxStateBytes = 60<<20, 4<<20, 80<<20
+	r := startReplica(t, config)
+	for range 4 {
+		r.proposePuts(1, PriorityNormal, 1, 1000)
+		r.stepUntilIdle()
+	}
+	testutil.RequireNoError(t, r.Close())
+	r = steppedReplica{testutil.RequireResult(Open(config))(t), t}
+	if r.transfers.fitsInMemory(32<<20) || !r.transfers.fitsInMemory(8<<20) {
+		t.Error("before the replay, expected room for a snapshot of 8 MiB, but not of 32 MiB")
+	}
+	r.stepUntilAvailable()
+	if !r.transfers.fitsInMemory(32 << 20) {
+		t.Error("after the replay of a small state, expected room for a snapshot of 32 MiB")
+	}
+}

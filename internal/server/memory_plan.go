@@ -26,14 +26,35 @@ const (
 
 func (c *Config) getHeapLimitBytes() int64 { return c.MemoryLimitBytes / 100 * heapPercent }
 
-// getCollectorLimitBytes keeps the heap and the program's text within the peak of docs/configuration.md, which the
-// default sizes make getHeapLimitBytes. A small limit only leaves room for the text.
+// getCollectorLimitBytes keeps the heap and the program's text within getHeapLimitBytes. A small limit only leaves room
+// for the text.
 func (c *Config) getCollectorLimitBytes() int64 {
 	if c.hasSmallMemory() {
 		return min(c.getHeapLimitBytes(), c.MemoryLimitBytes-programBytes)
 	}
 	return c.getHeapLimitBytes() - programBytes
 }
+
+// getCollectorTargetBytes keeps the heap and the program's text within the peak of docs/configuration.md without
+// connections and watches.
+func (c *Config) getCollectorTargetBytes() int64 {
+	return c.getCollectorLimitBytes() - c.getSpareBytes()
+}
+
+// getSpareBytes returns the part of getMaxStateBytes that exceeds the state's term in docs/configuration.md. With the
+// default sizes, only a limit above 7 GiB has one.
+func (c *Config) getSpareBytes() int64 {
+	const statePercent = 129
+	maxStateBytes := c.getMaxStateBytes()
+	if c.hasSmallMemory() || max(c.QuotaBytes, c.HistoryBytes) >= maxStateBytes {
+		return 0
+	}
+	return max(maxStateBytes-(c.QuotaBytes+c.HistoryBytes)/100*statePercent, 0)
+}
+
+// getInstallReserveBytes lends a received snapshot the memory of the proposals and send queues, which a follower
+// without a current state does not use.
+func (c *Config) getInstallReserveBytes() int64 { return min(c.getSpareBytes(), maxQueueBytes) }
 
 // getOutputBytes returns the limit of the process's budget.Budget.
 func (c *Config) getOutputBytes() int64 { return min(budget.DefaultLimitBytes, c.MemoryLimitBytes/16) }

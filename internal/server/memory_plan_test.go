@@ -47,3 +47,28 @@ func TestSmallMemoryLimitLowersFixedSizes(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectorAndTransfersStayWithinFormula(t *testing.T) {
+	for _, config := range []Config{
+		{MemoryLimitBytes: 1 << 30}, {MemoryLimitBytes: 3 << 30}, {MemoryLimitBytes: 8 << 30}, {MemoryLimitBytes: 64 << 30},
+		{MemoryLimitBytes: 64 << 30, QuotaBytes: 2 << 30},
+	} {
+		config.Logger = slog.New(slog.DiscardHandler)
+		if err := config.fitMemoryLimit(); err != nil {
+			t.Fatal(err)
+		}
+		stateBytes := (config.QuotaBytes + config.HistoryBytes) * 129 / 100
+		peakBytes := stateBytes + 4*config.SnapshotLogBytes + config.getOutputBytes() + 256<<20
+		// The differences are those of rounding.
+		const maxDifferenceBytes = 1 << 10
+		for name, differenceBytes := range map[string]int64{
+			"the collector's target":  peakBytes - programBytes - config.getCollectorTargetBytes(),
+			"the memory of the state": stateBytes - (config.getMaxStateBytes() - config.getSpareBytes()),
+		} {
+			if differenceBytes < 0 || differenceBytes > maxDifferenceBytes {
+				t.Errorf("with a limit of %d and a quota of %d, %s is %d bytes below the formula, expected 0 to %d",
+					config.MemoryLimitBytes, config.QuotaBytes, name, differenceBytes, maxDifferenceBytes)
+			}
+		}
+	}
+}

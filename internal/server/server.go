@@ -175,6 +175,7 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	defer cancel(nil)
 	s.reservation = s.reserveHeap()
 	memory.LimitHeap(config.getCollectorLimitBytes())
+	go memory.LimitGarbage(ctx, config.getCollectorTargetBytes(), config.getCollectorLimitBytes())
 	go memory.TuneCollector(ctx)
 	if config.QuotaBytes+config.HistoryBytes > maxEmptyReservationBytes {
 		go s.reservation.CollapseGrowth(ctx)
@@ -248,7 +249,8 @@ func (s *server) openReplica(identity raft.Identity) error {
 		SnapshotLogBytes:      s.config.SnapshotLogBytes,
 		WAL:                   walOptions,
 		Snapshots:             snapshotOptions,
-		MaxStateBytes:         s.config.getMaxStateBytes(),
+		MaxStateBytes:         s.config.getMaxStateBytes() - s.config.getSpareBytes(),
+		InstallReserveBytes:   s.config.getInstallReserveBytes(),
 		ObserveSync:           s.syncLatency.Observe,
 		ObserveInstall:        memory.ScheduleRelease,
 		ObserveMembership:     s.recordMembership,

@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +32,10 @@ import (
 	"quorate/test/cluster"
 )
 
-var limitMiB = flag.Int64("limit-mib", 0, "run every kind of state on replicas with this --memory-limit")
+var (
+	limitMiB = flag.Int64("limit-mib", 0, "run every kind of state on replicas with this --memory-limit")
+	wrapper  = flag.String("wrapper", "", "command prefix of each replica, which can set a hard limit of -limit-mib")
+)
 
 // clusterWriter sends requests to one replica, and repeats those that an overload refuses.
 type clusterWriter struct {
@@ -129,21 +133,33 @@ func checkPeak(t *testing.T, replica *cluster.Replica, phase string, maxBytes in
 	}
 }
 
-func TestFullReplicasStayWithinFormula(t *testing.T) {
+// requireLimitBytes returns -limit-mib, and skips the test without it.
+func requireLimitBytes(t *testing.T) int64 {
 	if memory.IsRaceBuild() {
 		t.Skip("the race detector's shadow memory is outside the heap")
 	}
 	if *limitMiB == 0 {
 		t.Skip("it takes half a minute per kind and GiB: pass -limit-mib")
 	}
+	return *limitMiB << 20
+}
+
+func buildOptions(limitBytes int64) cluster.Options {
+	return cluster.Options{
+		Flags:            []string{"--memory-limit", fmt.Sprint(limitBytes), "--election-timeout", "5s"},
+		GetCommandPrefix: func(int) []string { return strings.Fields(*wrapper) },
+	}
+}
+
+func TestFullReplicasStayWithinFormula(t *testing.T) {
+	limitBytes := requireLimitBytes(t)
 	for _, kind := range stateKinds {
-		t.Run(kind.name, func(t *testing.T) { runFullReplicas(t, kind, *limitMiB<<20) })
+		t.Run(kind.name, func(t *testing.T) { runFullReplicas(t, kind, limitBytes) })
 	}
 }
 
 func runFullReplicas(t *testing.T, kind stateKind, limitBytes int64) {
-	flags := []string{"--memory-limit", fmt.Sprint(limitBytes), "--election-timeout", "5s"}
-	c := cluster.Start(t, cluster.Options{Flags: flags})
+	c := cluster.Start(t, buildOptions(limitBytes))
 	leader := c.WaitForLeader()
 	client := leader.NewClient()
 	writer := clusterWriter{t.Context(), client.ActiveConnection()}
@@ -175,7 +191,6 @@ func runFullReplicas(t *testing.T, kind stateKind, limitBytes int64) {
 	follower.WaitForLog("installing a snapshot")
 	follower.WaitUntilReady()
 	for _, replica := range c.Replicas {
-		// Up to 7 GiB, both are about equal.
-		checkPeak(t, replica, "after the backup and the rebuild", max(formulaBytes, limitBytes/100*90))
+		checkPeak(t, replica, "after the backup and the rebuild", formulaBytes)
 	}
 }

@@ -46,3 +46,29 @@ func TestNewWorkersEmptyAQueueThatHasFilledTheDatabase(t *testing.T) {
 		}
 	})
 }
+
+func TestBarrierOpensInAFullDatabase(t *testing.T) {
+	t.Parallel()
+	runOnEveryPath(t, []string{"--quota", "1MiB"}, func(*cluster.Cluster) {}, func(c coordinationCaller) {
+		sendArrival := func(generation uint64, participant string) error {
+			_, err := c.Arrive(c.ctx, &cpb.ArriveRequest{
+				Name: fmt.Appendf(nil, "%s-barrier", c.name), Generation: generation, Participant: []byte(participant), ParticipantCount: 2,
+			})
+			return err
+		}
+		testutil.RequireNoError(c.t, sendArrival(0, "x"))
+		// With the reservation of its copy, the item exceeds the quota.
+		item := &cpb.Item{Id: []byte("large"), Value: make([]byte, 600<<10)}
+		testutil.RequireResult(c.Submit(c.ctx, &cpb.SubmitRequest{Name: c.name, Items: []*cpb.Item{item}}))(c.t)
+		for _, participant := range []string{"x", "y"} {
+			testutil.RequireNoError(c.t, sendArrival(0, participant))
+		}
+		if err := sendArrival(1, "x"); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			c.t.Fatalf("a new arrival returned %v, expected %v", err, rpctypes.ErrGRPCNoSpace)
+		}
+		worker := testutil.RequireResult(c.Claim(c.ctx, &cpb.ClaimRequest{Name: c.name, Lease: c.grantLease()}))(c.t)
+		testutil.RequireResult(c.Complete(c.ctx, &cpb.CompleteRequest{
+			Key: worker.Contender.Key, Lease: worker.Contender.Lease, Token: worker.Contender.Token, ItemRevision: worker.Job.ItemRevision,
+		}))(c.t)
+	})
+}

@@ -37,6 +37,39 @@ func LimitHeap(limitBytes int64) int64 {
 	return debug.SetMemoryLimit(-1)
 }
 
+// LimitGarbage keeps the limit of LimitHeap at targetBytes until ctx ends. It raises that toward maxBytes as far as the
+// reachable memory needs it, because the collector would otherwise run continuously.
+func LimitGarbage(ctx context.Context, targetBytes, maxBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
+	for _, class := range []string{"objects", "free", "released"} {
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
+	for appliedBytes := maxBytes; targetBytes < maxBytes; {
+		metrics.Read(samples)
+		// This is the live heap with the stacks, the runtime's structures and the unused parts of spans.
+		neededBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		for _, sample := range samples[2:] {
+			neededBytes -= int64(sample.Value.Uint64())
+		}
+		if limitBytes := computeHeapLimit(neededBytes, appliedBytes, targetBytes, maxBytes); limitBytes != appliedBytes {
+			LimitHeap(limitBytes)
+			appliedBytes = limitBytes
+		}
+		if !clock.SleepUntilTick(ctx, tuneInterval) {
+			return
+		}
+	}
+}
+
+// computeHeapLimit ignores small differences between the bounds, because a change of the limit stops the world.
+func computeHeapLimit(neededBytes, appliedBytes, targetBytes, maxBytes int64) int64 {
+	limitBytes := min(max(neededBytes+neededBytes/100*minGrowthPercent, targetBytes), maxBytes)
+	if limitBytes > targetBytes && limitBytes < maxBytes && max(limitBytes-appliedBytes, appliedBytes-limitBytes) < appliedBytes/100 {
+		return appliedBytes
+	}
+	return limitBytes
+}
+
 // TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
 // of 100% would double a large store's memory, and collect a small one many times a second.
 // Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides these rules.

@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"testing"
 
 	"quorate/internal/testutil"
@@ -55,5 +57,27 @@ func TestSuspendedCollectorResumesAfterItsNextCycle(t *testing.T) {
 	testutil.WaitUntil(t, "allocation restores the settings", func() bool {
 		runtime.KeepAlive(make([]byte, minGrowthBytes/4))
 		return getPercent() == 77 && debug.SetMemoryLimit(-1) == previousLimit
+	})
+}
+
+func TestHeapLimitExceedsItsTargetOnlyForReachableMemory(t *testing.T) {
+	const targetBytes, maxBytes = 128 << 20, 1 << 30
+	t.Setenv("GOMEMLIMIT", "")
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxBytes))
+	ctx, cancel := context.WithCancel(t.Context())
+	var limiter sync.WaitGroup
+	defer limiter.Wait()
+	defer cancel()
+	limiter.Go(func() { LimitGarbage(ctx, targetBytes, maxBytes) })
+	reachable := make([]byte, 2*targetBytes)
+	testutil.WaitUntil(t, "the limit is slightly above the reachable memory", func() bool {
+		runtime.GC()
+		limitBytes := debug.SetMemoryLimit(-1)
+		return limitBytes > 2*targetBytes && limitBytes < 3*targetBytes
+	})
+	runtime.KeepAlive(reachable)
+	testutil.WaitUntil(t, "the limit is the target", func() bool {
+		runtime.GC()
+		return debug.SetMemoryLimit(-1) == targetBytes
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/api/coordinationpb"
-	"quorate/internal/kv"
 	"quorate/internal/wire"
 )
 
@@ -158,14 +157,10 @@ func readOrigin(scanner *wire.Scanner) Origin {
 	}
 }
 
-// Restore replaces the content of t by the result of Snapshot.Encode, and by records, which are the current versions of
-// all contenders of the same state.
-func (t *Table) Restore(data []byte, records []kv.KeyValue) error {
+// Restore replaces the content of t by the result of Snapshot.Encode, and by contenders, which are all those of the same
+// state, without an Origin. It sorts contenders.
+func (t *Table) Restore(data []byte, contenders []*Contender) error {
 	t.clearState()
-	contenders := make([]*Contender, len(records))
-	for index := range records {
-		contenders[index] = NewContender(&records[index], Origin{})
-	}
 	// In this order, each list is only appended to.
 	slices.SortFunc(contenders, CompareContenders)
 	scanner := wire.Scanner{Remaining: data}

@@ -126,11 +126,11 @@ func FuzzRestore(f *testing.F) {
 	f.Add(encodeTable(source))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table := NewTable()
-		if table.Restore(data, records) != nil {
+		if table.Restore(data, []*Contender{NewContender(&records[0], Origin{})}) != nil {
 			return
 		}
 		restored := NewTable()
-		err := restored.Restore(encodeTable(table), records)
+		err := restored.Restore(encodeTable(table), []*Contender{NewContender(&records[0], Origin{})})
 		if err != nil || restored.GetHash() != table.GetHash() ||
 			restored.Find(&records[0]).Origin != table.Find(&records[0]).Origin {
 			t.Fatalf("a second restoration differs from the first; its error is %v", err)

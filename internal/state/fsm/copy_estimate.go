@@ -53,8 +53,8 @@ func (s *copySizes) recordPut(key []byte, leaseID, byteCount int64) {
 }
 
 // recordContender follows the creation of contender, whose group has values of about the size of its own.
-func (s *copySizes) recordContender(contender *coord.Contender, value []byte) {
-	byteCount := int64((len(contender.Key) + len(value) + putOverheadBytes) * contender.GetGroupSize())
+func (s *copySizes) recordContender(contender *coord.Contender, valueBytes int) {
+	byteCount := int64((len(contender.Key) + valueBytes + putOverheadBytes) * contender.GetGroupSize())
 	if byteCount > freeCopyBytesPerStep {
 		s.recordName(contender.GetName(), byteCount)
 		raiseMaximum(&s.maxKeyBytes, int64(len(contender.Key)))
@@ -62,8 +62,8 @@ func (s *copySizes) recordContender(contender *coord.Contender, value []byte) {
 }
 
 // restoreCopySizes derives what an image lacks from the restored store and tables: the reservations of the items,
-// and m.copySizes.
-func (m *Machine) restoreCopySizes(contenders []kv.KeyValue) {
+// and m.copySizes. valueLengths has the length of the value of each of contenders.
+func (m *Machine) restoreCopySizes(contenders []*coord.Contender, valueLengths []int32) {
 	sizes := &m.copySizes
 	for index := range sizes.byName {
 		sizes.byName[index].Store(0)
@@ -78,9 +78,9 @@ func (m *Machine) restoreCopySizes(contenders []kv.KeyValue) {
 		sizes.recordName(name, int64(len(record.Key)+len(record.Value)))
 		return len(record.Key) + len(record.Value)
 	})
-	for index := range contenders {
-		if record := &contenders[index]; record.ContenderState != 0 {
-			sizes.recordContender(m.locks.Find(record), record.Value)
+	for index, contender := range contenders {
+		if contender.State != 0 {
+			sizes.recordContender(contender, int(valueLengths[index]))
 		}
 	}
 }

@@ -199,24 +199,27 @@ func (m *Machine) restoreStore(
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	keysByLease := map[int64][]restoredKey{}
-	var contenders []kv.KeyValue
+	// A list of the records would take a quarter as much memory as the table of locks.
+	var contenders []*coord.Contender
+	var valueLengths []int32
 	clear(m.movedContenders)
 	err := m.store.Restore(image, func(id mvcc.KeyID, keyValue kv.KeyValue) {
 		if keyValue.Lease != 0 {
 			keysByLease[keyValue.Lease] = append(keysByLease[keyValue.Lease], restoredKey{id, keyValue.Key})
 		}
 		if coord.IsContender(&keyValue) {
-			contenders = append(contenders, keyValue)
+			contenders = append(contenders, coord.NewContender(&keyValue, coord.Origin{}))
+			valueLengths = append(valueLengths, int32(len(keyValue.Value)))
 		}
 	})
 	if err != nil {
 		return err
 	}
-	err = errors.Join(m.locks.Restore(sections[lockSection], contenders), m.queues.Restore(sections[queueSection]))
-	if err != nil {
+	err = m.locks.Restore(sections[lockSection], slices.Clone(contenders))
+	if err := errors.Join(err, m.queues.Restore(sections[queueSection])); err != nil {
 		return err
 	}
-	m.restoreCopySizes(contenders)
+	m.restoreCopySizes(contenders, valueLengths)
 	// The last transaction is a part of the former store, and would keep all of it alive.
 	m.executor.transaction = nil
 	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0

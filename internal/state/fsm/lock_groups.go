@@ -119,7 +119,7 @@ func (m *Machine) createMembers(
 	transaction.Commit()
 	m.locks.Groups.Join(members)
 	for index, member := range members {
-		m.copySizes.recordContender(member, puts[index].Value)
+		m.copySizes.recordContender(member, len(puts[index].Value))
 	}
 	m.totalCost += contenderCost * Cost(len(members))
 	if state == kv.ContenderGranted {

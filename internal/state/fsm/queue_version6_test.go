@@ -15,6 +15,7 @@ import (
 	"quorate/internal/state/command"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
+	"quorate/internal/testutil"
 )
 
 func TestDeadIdleWorkersUseUpNoAttempt(t *testing.T) {
@@ -212,4 +213,21 @@ func TestCompleteReturnsTheRevisionOfItsWrites(t *testing.T) {
 	requireEqual(t, "the header's revision", response.Header.Revision, expected)
 	requireEqual(t, "the revision for a proxy", result.Revision, expected)
 	requireEqual(t, "the revision of the next claim", response.Contender.ModRevision, expected+1)
+}
+
+func TestKnownIssueClaimsExceedTheQuotaOfTheirPrefix(t *testing.T) {
+	testutil.ExpectFailure(t)
+	const limitBytes, valueBytes, workerCount = 10_000, 3000, 3
+	m := newNewestLockMachine(t)
+	m.setPrefixLimit("q/", limitBytes)
+	for index := range workerCount {
+		// A fix may refuse the last items.
+		m.Apply(m.buildCommand(buildSubmitOfSize(fmt.Sprint(index), valueBytes)), new(Result))
+	}
+	for index := range int64(workerCount) {
+		m.claimItem("q", index+1)
+	}
+	if usedBytes := m.ListQuotas()[0].UsedBytes; usedBytes > limitBytes {
+		t.Errorf("the prefix uses %d bytes, expected at most its quota of %d", usedBytes, limitBytes)
+	}
 }
