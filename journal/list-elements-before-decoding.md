@@ -9,3 +9,5 @@
 **Fix.** `wire.CheckFieldCount` precedes the generated decoder of `AcquireAll` and of every generated handler, and stops at the 4,097th field. The gateway also counts commas, refuses over 262,144, and reserves memory for them. That costs one more `bytes.Count` per JSON request.
 
 **Test.** `TestLongListsAreRefusedBeforeDecoding`.
+
+**A mistake in the first version.** The check of `AcquireAll` was in the decoder that apply shares. A request with 5,000 unknown fields that a replica of 0.5 had proposed was then refused by an upgraded one, which diverged, as a second tester showed. It now runs only before the proposal (`TestLoggedGroupWithManyUnknownFieldsApplies`).

@@ -46,9 +46,6 @@ const MaxGroupSize = 128
 
 // DecodeAcquireAll decodes and validates message. It also returns the share of each resource.
 func DecodeAcquireAll(message []byte) (*coordinationpb.AcquireAllRequest, []coord.Share, error) {
-	if err := wire.CheckFieldCount(message); err != nil {
-		return nil, nil, err
-	}
 	request := new(coordinationpb.AcquireAllRequest)
 	switch err := proto.Unmarshal(message, request); {
 	case err != nil:

@@ -38,6 +38,10 @@ func (m *Machine) PrepareCoordination(kind command.Kind, message []byte) (Write,
 		err = command.DecodeRelease(&request, message)
 		write.Cost += m.estimateKeyCopy(request.Key)
 	case command.KindAcquireAll:
+		// Apply must not check this, because release 0.5 has logged such requests.
+		if err := wire.CheckFieldCount(message); err != nil {
+			return write, err
+		}
 		request, shares, err := command.DecodeAcquireAll(message)
 		// Each member stores the value.
 		write.Cost = Cost(len(shares)) * (coordinationCost + Cost(len(request.GetValue())/copiedBytesPerCost))
