@@ -10,7 +10,8 @@
 //
 // The cluster grants a contender of Acquire, Lock or Campaign in the commit that deletes its predecessor. The grant is
 // a put of the key that keeps its value, so a handover costs one commit and one watch event at any queue length. If the
-// contender's user has lost its permissions by then, the contender is deleted instead.
+// contender's user has lost its permissions by then, the contender is deleted instead. From cluster version 6, one
+// that arrived before `auth enable` is granted, and holds the lock while a permitted user renews its lease.
 //
 //   - Waiting: An older contender or a try-lock delays the grant.
 //   - Granted: It holds the lock.

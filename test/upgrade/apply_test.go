@@ -31,6 +31,7 @@ var version6Scenarios = []applyScenario{
 	{"copies", (*logRecorder).applyCopyScenario},
 	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
 	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
+	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

@@ -266,7 +266,8 @@ func (m *Machine) grantAnyWaiter(waiter *coord.Contender) Cost {
 	holderPut := wire.PutRequest{Key: coord.FormatKey(name, waiter.Lease), Value: value, Lease: waiter.Lease}
 	target := m.leases.Find(waiter.Lease)
 	user, err := m.resolveCreator(waiter)
-	if err != nil || !coord.CanUseLock(user.Access, name) || !isRenewable(target) ||
+	isPermitted := m.isExemptFromPermissions(waiter) || err == nil && coord.CanUseLock(user.Access, name)
+	if !isPermitted || !isRenewable(target) ||
 		m.store.GetUncommitted(holderPut.Key).Version != 0 || m.checkTryLock(&holderPut) != nil {
 		return m.deleteContender(waiter)
 	}

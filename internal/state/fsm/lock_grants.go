@@ -129,9 +129,17 @@ func (m *Machine) resolveCreator(waiter *coord.Contender) (*auth.User, error) {
 	return m.GetAuthState().ResolveUser(auth.Identity{Name: waiter.User})
 }
 
+// isExemptFromPermissions reports whether waiter arrived without a user, and so before auth was enabled. Like a holder
+// of that time, it stays only while a permitted user renews its lease. A queue's worker claims again instead.
+func (m *Machine) isExemptFromPermissions(waiter *coord.Contender) bool {
+	return waiter.User == "" && waiter.Form != coord.FormWorker && m.GetVersion() >= VersionTenures
+}
+
 func (m *Machine) isStillPermitted(waiter *coord.Contender) bool {
 	user, err := m.resolveCreator(waiter)
 	switch {
+	case m.isExemptFromPermissions(waiter):
+		return true
 	case waiter.Form == coord.FormServiceCall && waiter.IsShared:
 		// Other users may wait on the key, and a stock client needs no grant. The confirming read of each call decides.
 		return true

@@ -16,6 +16,7 @@ import (
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
 	"quorate/internal/state/coord"
+	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
@@ -134,6 +135,9 @@ func (q *Query) ReadContenders(options *QueryOptions, request *coordinationpb.Li
 		if err != nil {
 			return e.finishRead(err)
 		}
+		if len(request.Name) == 0 && !q.checkLeaseContenders(options, request.Lease) {
+			return e.finishRead(nil)
+		}
 		q.leases = leaseReading{contenders: page}
 	}
 	page := q.leases.contenders
@@ -151,6 +155,36 @@ func (q *Query) ReadContenders(options *QueryOptions, request *coordinationpb.Li
 	}
 	e.chargeCost(Cost(len(page.response.Contenders)))
 	return e.finishRead(nil)
+}
+
+// checkLeaseContenders stops the evaluation unless the caller may read all contenders of leaseID. A check of one page
+// alone would tell the caller on which side of its page token an unreadable key lies.
+func (q *Query) checkLeaseContenders(options *QueryOptions, leaseID int64) (canContinue bool) {
+	e := &q.executor
+	if e.access.CanRead([]byte{0}, []byte{0}) {
+		return true
+	}
+	var keyIDs []mvcc.KeyID
+	view, err := q.beginLeaseRead(options, func(table *lease.Table) {
+		if target := table.Peek(leaseID); target != nil {
+			keyIDs = table.AppendKeys(nil, target)
+		}
+	})
+	if err != nil {
+		e.stopEvaluation(err)
+		return false
+	}
+	for _, id := range keyIDs {
+		record, isFound := view.GetByID(id)
+		if !e.checkSource(view) || !e.chargeCost(1) {
+			return false
+		}
+		if isFound && coord.IsContender(&record) && !e.access.CanRead(record.Key, nil) {
+			e.stopEvaluation(rpctypes.ErrGRPCPermissionDenied)
+			return false
+		}
+	}
+	return true
 }
 
 func (q *Query) collectContenders(
