@@ -122,7 +122,7 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 	name := layout.Name(request.Name)
 	observer := &leaderObserver{stream: stream}
 	observer.readContender = func(contender *mvccpb.KeyValue) (*mvccpb.KeyValue, error) {
-		stored, err := s.readContenderVersion(ctx, name, contender)
+		stored, err := s.readContenderVersion(ctx, name, contender, observer.queue.header.Revision)
 		if isUnavailable(err) {
 			// followQueue would resume after a revision whose leader was not sent.
 			cancel(err)
@@ -134,13 +134,13 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 }
 
 // readContenderVersion returns the version of a watch event's key as a read shows it, with its kv.ContenderState and
-// without its value.
+// without its value. That version must be current at revision. Its own revision may be compacted.
 func (s *Service) readContenderVersion(
-	ctx context.Context, name layout.Name, contender *mvccpb.KeyValue,
+	ctx context.Context, name layout.Name, contender *mvccpb.KeyValue, revision int64,
 ) (*mvccpb.KeyValue, error) {
 	request := name.NewContenderRequest(wire.SelectContenderKeys)
 	request.RangeEnd = slices.Concat(contender.Key, []byte{0})
-	request.Revision = contender.ModRevision
+	request.Revision = revision
 	request.MinModRevision = contender.ModRevision
 	response, err := s.kv.Range(ctx, request)
 	// As for the watch, only an Unavailable that persists ends the stream.
