@@ -13,7 +13,7 @@
 | One process or several | The guard of `quorate lock` alone. If only the guard is killed, `lock` needs a moment to end the command | All of a list: `lock` and its guard |
 | A lease ID that is granted again | Forgetting the binding when the proxy sees a revocation. It does not see those of other paths, and its own can be late | Apply records a hash of the processes in the lease, and revokes only a lease that has it |
 | The permission | A secret from the time of the binding. A user could then bind an empty lease of someone else, and end it once it holds a lock | The credentials of the latest call, which apply checks at the revocation |
-| A proxy that restarts | A file of bindings, whose processes would have to be found again | It knows none. Clients repeat the call with each renewal, which a proxy that has the binding answers itself. That also replaces an expiring token, and lets the proxy drop a binding after one TTL |
+| A proxy that restarts | A file of bindings, whose processes would have to be found again | It knows none. Clients repeat the call with each renewal (see [rebound-lease](rebound-lease.md)). That also replaces an expiring token, and lets the proxy drop a binding after one TTL |
 
 It is off by default, because a process's children can outlive it. With `quorate lock` that remains possible only if `lock` and its guard are killed together, without `--pid-namespace`,
 while a descendant is in a process group that the guard has not yet seen, or belongs to another user. Such a descendant would also outlast the TTL.

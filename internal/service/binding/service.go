@@ -86,14 +86,21 @@ func (s *service) bindLease(
 	if key.callerID == 0 {
 		return nil, errNoProcess
 	}
-	if s.refreshLease(key, caller) {
+	update := &bindingpb.UpdateBindingRequest{Lease: key.leaseID, Binding: key.binding}
+	if bound := s.refreshLease(key, caller); bound != nil {
+		// Only apply knows whether the ID has been granted again, to a lease that has no binding yet.
+		response, err := s.client.Update(ctx, update)
+		if err != nil {
+			return nil, err
+		}
+		s.setTTL(bound, time.Duration(response.TtlSeconds)*time.Second)
 		return &coordinationpb.BindLeaseResponse{}, nil
 	}
 	processes, err := openProcesses(int(key.callerID), request.Processes)
 	if err != nil {
 		return nil, newFailure(coordinationpb.Failure_REASON_PROCESS_NOT_VISIBLE, "%v", err)
 	}
-	response, err := s.client.Update(ctx, &bindingpb.UpdateBindingRequest{Lease: key.leaseID, Binding: key.binding})
+	response, err := s.client.Update(ctx, update)
 	if err != nil {
 		processes.closeFiles()
 		return nil, err
@@ -102,21 +109,31 @@ func (s *service) bindLease(
 	return &coordinationpb.BindLeaseResponse{}, s.startWatch(key, bound, processes)
 }
 
-// refreshLease reports whether key is watched. If so, that continues for another TTL, with the credentials of caller.
-func (s *service) refreshLease(key leaseKey, caller rpc.CallInfo) bool {
+// refreshLease returns nil if key is not watched. Otherwise that continues for another TTL, with the credentials of caller.
+func (s *service) refreshLease(key leaseKey, caller rpc.CallInfo) *boundLease {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bound := s.leases[key]
 	if bound == nil {
-		return false
+		return nil
 	}
 	if !bound.expiry.Stop() {
 		delete(s.leases, key)
-		return false
+		return nil
 	}
 	bound.caller = caller
 	bound.expiry.Reset(bound.ttl)
-	return true
+	return bound
+}
+
+// setTTL continues the watch of bound for ttl, unless it has ended.
+func (s *service) setTTL(bound *boundLease, ttl time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if bound.expiry.Stop() {
+		bound.ttl = ttl
+		bound.expiry.Reset(ttl)
+	}
 }
 
 // startWatch takes over processes.
