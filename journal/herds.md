@@ -22,7 +22,7 @@ delay only callers of the same range. A window for all reads was rejected, becau
 
 **The first proxy merges identical lists** (`proxy/merged_lists.go`). While one is unanswered, the others wait. Those that wait when it is sent receive its response.
 They are unsent, have equal credentials and metadata, and have finished waiting for writes.
-After a failure they wait again, and the newest goes upstream for all. At first each was then sent by itself, so one refusal caused twenty lists.
+After a failure they wait again, and [one goes upstream for all](merged-list-starvation.md). At first each was then sent by itself, so one refusal caused twenty lists.
 The response goes to a sixteenth of them at a time.
 
 ## Measurements

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,12 +42,14 @@ func (c *separateCall) buildListKey() string {
 }
 
 // holdList reports whether it has taken over c, which has a slot. It does so once at most, and only in the first proxy.
-func (m *listMerger) holdList(c *separateCall) (isHeld bool) {
+func (m *listMerger) holdList(flushQueue *rpc.FlushQueue, c *separateCall) (isHeld bool) {
 	if c.hasPassedMerger || c.method != rangeMethod || c.isPointRead || c.isSerializable ||
 		c.client.HasMetadata(separateMetadataKey) {
 		return false
 	}
 	c.hasPassedMerger = true
+	c.holdTime = flushQueue.ReadClock()
+	c.timeoutAtHold, c.hasDeadline = rpc.GetRemainingTime(c.client)
 	key := c.buildListKey()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -87,11 +90,29 @@ func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) 
 		delete(m.waiting, key)
 		return
 	}
-	// The newest call usually has the latest deadline.
-	next := waiting[len(waiting)-1]
+	index := findLongestLivedCall(waiting, flushQueue.ReadClock())
+	next := waiting[index]
 	next.listKey = key
-	m.waiting[key] = waiting[:len(waiting)-1]
+	m.waiting[key] = slices.Delete(waiting, index, index+1)
 	flushQueue.Defer(next.forwardedCall)
+}
+
+// findLongestLivedCall returns the index of the call that its client is expected to abandon last, because that aborts
+// the list for all. A client without a deadline is expected to wait as long again as it already has.
+func findLongestLivedCall(calls []*separateCall, now time.Duration) (longestIndex int) {
+	longestTime := time.Duration(math.MinInt64)
+	for index, call := range calls {
+		waitedTime := now - call.holdTime
+		remainingTime := waitedTime
+		if call.hasDeadline {
+			remainingTime = call.timeoutAtHold - waitedTime
+		}
+		if remainingTime > longestTime {
+			longestIndex = index
+			longestTime = remainingTime
+		}
+	}
+	return longestIndex
 }
 
 // sendMergedCallsSeparately follows a response that is too large to hold.

@@ -38,6 +38,10 @@ type separateCall struct {
 	listKey         string
 	mergedCalls     []*separateCall
 	hasPassedMerger bool
+	// timeoutAtHold is the time from holdTime, at which the call reached the listMerger, until its deadline, if any.
+	holdTime      time.Duration
+	timeoutAtHold time.Duration
+	hasDeadline   bool
 
 	// response is that of the latest attempt.
 	response   atomic.Pointer[upstreamResponse]
@@ -95,7 +99,7 @@ func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 		c.followIndirectConflict(flushQueue)
 		return
 	}
-	if c.proxy.lists.holdList(c) {
+	if c.proxy.lists.holdList(flushQueue, c) {
 		return
 	}
 	if (c.method == rangeMethod || c.method == readTxnMethod) && c.lane == nil {
