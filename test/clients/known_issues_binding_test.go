@@ -1,0 +1,96 @@
+package clients
+
+import (
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/api/coordinationpb"
+	"quorate/client"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// exitReleaseTimeout is far below the TTLs of these tests.
+const exitReleaseTimeout = 10 * time.Second
+
+func startBoundLockCommand(t *testing.T, proxyAddress string) *cluster.Process {
+	command := cluster.NewProcess(t, "lock",
+		"lock", "job", "--release-at-exit", "--ttl", "10m", "--endpoints", proxyAddress, "--", "echo", "started")
+	command.Start()
+	return command
+}
+
+func requireLeaseEnd(t *testing.T, stock *clientv3.Client, leaseID clientv3.LeaseID) {
+	t.Helper()
+	for deadline := time.Now().Add(exitReleaseTimeout); isLeaseAlive(t, stock, leaseID); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("lease %x exists %v after the exit of its process", leaseID, exitReleaseTimeout)
+		}
+	}
+}
+
+// `quorate lock` binds its lease once its guard exists, which is after the grant.
+func TestKnownIssueKilledWaiterOfReleaseAtExitStaysInQueue(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	_, address := startHostProxy(t, c)
+	stock := c.NewClient()
+	testutil.RequireResult(openLibrary(t, client.Config{Endpoints: c.GetEndpoints()}).Lock(t.Context(), "job"))(t)
+	waiter := startBoundLockCommand(t, address)
+	waitForContenderCount(t, stock, "job", 2)
+	newest := testutil.RequireResult(stock.Get(t.Context(), "job/", clientv3.WithLastCreate()...))(t).Kvs[0]
+	waiter.Kill()
+	requireLeaseEnd(t, stock, clientv3.LeaseID(newest.Lease))
+}
+
+func TestKnownIssueExitAfterProxyRestartDoesNotEndLease(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy, address := startHostProxy(t, c)
+	stock, store := c.NewClient(), openLibrary(t, client.Config{Endpoints: []string{address}})
+	childID, killChild := startChild(t)
+	leaseID := clientv3.LeaseID(grantLease(t, stock))
+	testutil.RequireNoError(t, bindLease(t, store, buildBindRequest(t, leaseID, childID)))
+	proxy.Kill()
+	proxy.Start()
+	cluster.WaitUntil(t, "the proxy serves again", func() error {
+		_, err := store.Get(t.Context(), "key")
+		return err
+	})
+	killChild()
+	requireLeaseEnd(t, stock, leaseID)
+}
+
+// The limit of bindings is that of the proxy, with no share for each calling process.
+func TestKnownIssueOneProcessUsesAllBindingsOfProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const maxBindingCount = 16384
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	_, address := startHostProxy(t, c)
+	stock, store := c.NewClient(), openLibrary(t, client.Config{Endpoints: []string{address}})
+	coordination := coordinationpb.NewCoordinationClient(store.GetConnection())
+	childID, _ := startChild(t)
+	processes := buildBindRequest(t, 0, childID).Processes
+	var calls errgroup.Group
+	calls.SetLimit(32)
+	for range maxBindingCount {
+		calls.Go(func() error {
+			lease, err := stock.Grant(t.Context(), 600)
+			if err == nil {
+				_, err = coordination.BindLease(t.Context(), &coordinationpb.BindLeaseRequest{Lease: int64(lease.ID), Processes: processes})
+			}
+			if coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_LIMIT_REACHED {
+				return nil
+			}
+			return err
+		})
+	}
+	testutil.RequireNoError(t, calls.Wait())
+	expectExit(t, startBoundLockCommand(t, address), 0, "started")
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/testutil"
+)
+
+// Between the promotion and the removal there are four voters, of which two are then dead.
+func TestKnownIssueSpareThatDiesAfterItsPromotionEndsQuorum(t *testing.T) {
+	testutil.ExpectFailure(t)
+	runSpareScenario(t, 3, func(s *scenario, nodes []*node) {
+		spare := s.addSpare()
+		isPromoted := func() bool { return slices.ContainsFunc(nodes[0].replica.SummarizeLog().Membership, isReplacing) }
+		nodes[1].killProcess()
+		// The spare dies before it has acknowledged its promotion.
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.From == spare.id && isPromoted() })
+		s.waitUntil("the promotion", isPromoted)
+		spare.killProcess()
+		s.candidates = nodes[:3]
+		s.commitWrites(nodes[0], 1)
+	})
+}
+
+// The first member has the whole log, but loses power before it has saved that its disk is no longer empty.
+func TestKnownIssueRecoveredMemberCountsAsEmptyAfterPowerLoss(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		intact, secondErased, firstErased := nodes[0], nodes[1], nodes[2]
+		s.commitWrites(intact, 10)
+		s.runFor(100 * time.Millisecond)
+		// It catches up, but its verification entry cannot commit.
+		s.network.isolateNodes(actionDrop, secondErased)
+		firstErased.restartWithDisk(s.newEmptyDisk())
+		s.runFor(300 * time.Millisecond)
+		s.deposeLeader()
+		s.network.healLinks()
+		s.filter = func(m *raft.Message) linkAction {
+			if m.Type == raft.MessageVote {
+				firstErased.minSyncDelay = time.Second
+			}
+			return actionDeliver
+		}
+		s.electLeader(firstErased)
+		s.waitUntil("the verification", firstErased.replica.IsVerified)
+		s.filter = nil
+		firstErased.minSyncDelay = 0
+		firstErased.rebootMachine()
+		firstErased.startProcess()
+		secondErased.restartWithDisk(s.newEmptyDisk())
+		s.candidates = nodes
+		s.waitUntil("an election", func() bool { return slices.ContainsFunc(nodes, (*node).isLeader) })
+	})
+}
+
+// Log time stops while the unapplied entries span half an election timeout, because renewals wait for apply too.
+func TestKnownIssueLeaseExpiresLateWhileApplyLags(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const applyLag, ttlSeconds = 2 * time.Second, 10
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		lease := s.grantLease(nodes[0], ttlSeconds)
+		grantTime := s.now
+		for lease.endTime == 0 {
+			for _, n := range nodes {
+				n.stalledUntil[replica.StageApply] = s.now + applyLag
+			}
+			s.commitWrites(nodes[0], 1)
+		}
+		if lifetime := lease.endTime - grantTime; lifetime > lease.ttl+2*applyLag {
+			reportViolation(checkerExpiry, "a lease with the TTL %v lasted %v, although a write succeeded every %v",
+				lease.ttl, lifetime, applyLag)
+		}
+	})
+}
