@@ -44,7 +44,7 @@ var sessionMutations = []mutation{
 	{
 		"dependent read accepts the answer of release 0.4", "internal/transport/batchrpc/channel_stream.go",
 		"if request.lacksDependency {", "if false {",
-		severalKeySeeds,
+		suite{packagePath: "./internal/transport/batchrpc", testPattern: "DependentReadIsRetried"},
 	},
 	{
 		"dependent read is repeated without a wait", "internal/proxy/batched_call.go",

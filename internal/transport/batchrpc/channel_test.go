@@ -211,3 +211,21 @@ func TestReadsUseStandbyOnlyWhileItIsFaster(t *testing.T) {
 	standby.answerRequests(f.flushQueue)
 	f.requireCounts(active, 2, 1, 0)
 }
+
+// release04Upstream knows no dependent reads.
+type release04Upstream struct{ *fakeUpstream }
+
+func (release04Upstream) GetVersion() Version { return VersionDeadlines }
+
+func TestDependentReadIsRetriedIfUpstreamLacksDependencies(t *testing.T) {
+	f := newChannelFixture(t)
+	upstream := &fakeUpstream{t: t}
+	f.Connect(f.flushQueue, release04Upstream{upstream})
+	dependent := Request{Kind: KindRange, Caller: &Caller{}, Number: wire.WriteNumber{SessionID: 1, Sequence: 1}}
+	f.Send(f.flushQueue, countingExchange{dependent, f.countsByForm})
+	f.sendRequests(KindRange, 2)
+	if number := upstream.answerRequests(f.flushQueue)[0].Number; number != (wire.WriteNumber{}) {
+		t.Errorf("the upstream received the dependency %+v, expected none", number)
+	}
+	f.requireCounts(upstream, 0, 2, 1)
+}
