@@ -24,7 +24,7 @@ func TestMergedListFinishesBesideListsThatKeepTimingOut(t *testing.T) {
 	direct, upstream := c.NewClient(), &cluster.Backend{Address: c.StartProxy().ClientAddress}
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	ctx, cancel := context.WithCancel(testutil.NewContext(t))
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
 	for index := range keyCount {
 		testutil.RequireResult(direct.Put(ctx, fmt.Sprint("list/", index), strings.Repeat("v", 100<<10)))(t)
