@@ -8,7 +8,7 @@
 
 **Fix.** The table of queues reserves the size of each unclaimed item, in units of 256 bytes that fit into an entry's padding, and the quota counts that. Only the proposer reads it, so it needs no cluster version. A restore derives it from the store. A job above 8 KiB is read for its response outside apply.
 
-A queue that 0.5 has filled is above the quota after the upgrade. Its claims are then admitted while the claimed jobs take less than the reserve of `journal/full-quota-stops-workers.md`, and are otherwise told to retry.
+A queue that 0.5 has filled is above the quota after the upgrade. Its claims are then admitted while the claimed jobs take less than the reserve of `journal/full-quota-stops-workers.md`, and are otherwise told to retry. `journal/quota-exemption-bounds.md` adds the claims in flight to that.
 
 **Rejected.** A reference to the item instead of a copy would keep the full capacity, but the workers of 0.5 decode their job from the key. It would need a flag in `Claim`, and the reservation for all others anyway.
 

@@ -27,6 +27,8 @@ type pendingCommand struct {
 	audit  audit.Command
 	// storedSecret replaces Number.Secret in the log, once tryPropose has verified that. Apply verifies a client's.
 	storedSecret uint64
+	// exemptBytes is the charge of a command that has passed a full quota, until its outcome.
+	exemptBytes int64
 }
 
 // getLoggedNumber returns the number under which the log holds c.
@@ -67,7 +69,7 @@ func (e *Executor) tryPropose(
 		return true
 	}
 	var err error
-	c.writer, err = e.admitCommand(c, write.err, current)
+	c.writer, err = e.admitCommand(c, &write, current)
 	hasValidSecret := false
 	if c.isNumbered() {
 		if c.storedSecret, hasValidSecret = c.stream.secrets.verifySecret(e.node.Machine, c.Number); !hasValidSecret {
@@ -75,6 +77,7 @@ func (e *Executor) tryPropose(
 		}
 	}
 	if err != nil {
+		e.exemptions.releaseCharge(c)
 		return e.tryRefuse(flushQueue, c, err, hasValidSecret, current)
 	}
 	c.audit = e.audit.BeginCommand(c.getCaller(), c.getConnection(), write.Write)
@@ -112,9 +115,11 @@ func (e *Executor) tryRefuse(
 }
 
 // admitCommand returns the identity under which c or its refusal is proposed, and the reason to refuse it, which
-// may be checkErr. access.ErrStateBehind means that only a barrier can decide.
-func (e *Executor) admitCommand(c *pendingCommand, checkErr error, current access.Freshness) (auth.Identity, error) {
-	err := checkErr
+// may be write.err. access.ErrStateBehind means that only a barrier can decide. A full quota may change write.Request.
+func (e *Executor) admitCommand(
+	c *pendingCommand, write *checkedWrite, current access.Freshness,
+) (auth.Identity, error) {
+	err := write.err
 	if isVersionRefusal(err) && current != access.StateConfirmed {
 		if c.stream == nil {
 			return auth.Identity{}, cmp.Or(e.node.AdmitCall(c.call), access.ErrStateBehind)
@@ -133,7 +138,7 @@ func (e *Executor) admitCommand(c *pendingCommand, checkErr error, current acces
 		err = identityErr
 	}
 	if err == nil && identityErr == nil {
-		err = e.checkQuota(c.kind, c.Body, identity)
+		err = e.checkQuota(c, &write.Write, identity)
 		if err != nil && c.kind == command.KindComplete && current != access.StateConfirmed {
 			// The local state may lack the job that the completion frees.
 			err = access.ErrStateBehind
@@ -183,6 +188,7 @@ func (c *pendingCommand) isCanceled() bool {
 
 // completeCommand answers c. It does not keep result, and closes result.Deferred.
 func (e *Executor) completeCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, result *fsm.Result) {
+	e.exemptions.releaseCharge(c)
 	c.audit.LogResult(result)
 	if result.LargeDelete != nil {
 		e.audit.LogLargeDelete(c.getCaller(), c.getConnection().GetRemoteHost(), result)

@@ -35,6 +35,7 @@ type Executor struct {
 	_               cacheline.Padding
 	pendingReads    readLimit
 	largeWrites     largeWriteQueue
+	exemptions      quotaExemptions
 	renewalCount    atomic.Uint64
 	parkedResponses parkedResponses
 	dependents      dependentBatches

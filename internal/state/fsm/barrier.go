@@ -217,6 +217,10 @@ func (m *Machine) recordArrival(keys *barrierKeys, participantCount int64) (arri
 	if arrivedCount >= participantCount {
 		return 0, m.openGeneration(keys, previousCount)
 	}
+	if !isRepeated && m.exceedsQuotaLimit(MaxReserveBytes) {
+		// The proposer may have taken it for a repetition, before a reset.
+		return 0, rpctypes.ErrGRPCNoSpace
+	}
 	if _, err := m.beginCheckedPut(&keys.arrival); err != nil {
 		return 0, err
 	}

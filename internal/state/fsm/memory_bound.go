@@ -167,7 +167,7 @@ func (m *Machine) getCopyCostLimit(c *command.Decoded) (limit Cost, refusal erro
 		return math.MaxInt64, nil
 	case m.hasReachedCopyLimit(maxCopiedBytesPerEntry):
 		refusal = rpctypes.ErrGRPCRequestTooManyRequests
-	case (c.Kind == command.KindAcquireAll || c.Kind == command.KindAcquireAny) && m.isOverQuotaLimit():
+	case (c.Kind == command.KindAcquireAll || c.Kind == command.KindAcquireAny) && m.exceedsQuotaLimit(0):
 		// These create keys that are larger than their requests.
 		refusal = rpctypes.ErrGRPCNoSpace
 	default:
@@ -176,13 +176,13 @@ func (m *Machine) getCopyCostLimit(c *command.Decoded) (limit Cost, refusal erro
 	return smallCommandCost + Cost(2*len(c.Request)/copiedBytesPerCost), refusal
 }
 
-// isOverQuotaLimit reports whether the keys and values alone exceed MemoryLimits.QuotaBytes.
-func (m *Machine) isOverQuotaLimit() bool {
+// exceedsQuotaLimit reports whether the keys and values alone exceed MemoryLimits.QuotaBytes by more than marginBytes.
+func (m *Machine) exceedsQuotaLimit(marginBytes int64) bool {
 	bucket := &m.costBuckets.copies
-	if !bucket.hasLimits() || m.store.GetSizes().LiveBytes <= bucket.limits.QuotaBytes {
+	if !bucket.hasLimits() || m.store.GetSizes().LiveBytes-marginBytes <= bucket.limits.QuotaBytes {
 		return false
 	}
 	// The size includes the keys that a pending deletion hides, which differ between replicas.
 	m.store.FinishDeletions()
-	return m.store.GetSizes().LiveBytes > bucket.limits.QuotaBytes
+	return m.store.GetSizes().LiveBytes-marginBytes > bucket.limits.QuotaBytes
 }

@@ -82,19 +82,6 @@ func (m *Machine) estimateCompletion(message []byte) (Cost, error) {
 	return min(cost, MaxWriteCost) + Cost(e.slotCount/slotsPerCost), e.err
 }
 
-// HasItemsForClaim reports whether the queue of claim, a valid ClaimRequest, has an item. Any goroutine may call it.
-func (m *Machine) HasItemsForClaim(claim []byte) bool {
-	var request wire.AcquireRequest
-	_ = request.Decode(claim) // It is valid.
-	start := workqueue.AppendItemKey(nil, request.Name, nil)
-	end := bytes.Clone(start)
-	end[len(end)-1]++
-	// The current revision is always readable.
-	view, _ := m.store.OpenView(0)
-	defer view.Close()
-	return view.Count(start, end) > 0
-}
-
 func (m *Machine) applyClaim(c *command.Decoded) error {
 	var request wire.AcquireRequest
 	if err := decodeClaim(&request, c.Request); err != nil {
@@ -174,6 +161,10 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 	} else if item == nil {
 		if request.IsOnlyIfFree {
 			return nil
+		}
+		if m.exceedsQuotaLimit(MaxReserveBytes) {
+			// Several replicas have admitted a claim for the same item.
+			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		// Only a worker that waits is subject to quotas, so that workers can empty a queue that has filled one.
 		if !m.hasWorkerReserve(request.Name) {

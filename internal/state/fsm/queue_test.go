@@ -231,7 +231,7 @@ func TestWorkersEmptyAQueueThatHasFilledItsQuota(t *testing.T) {
 	m.applyRequest(buildSubmit("q", "x"))
 	m.setPrefixLimit("q/", 1)
 	encodedClaim := marshalMessage(t, buildClaim("q", 1))
-	requireEqual(t, "HasItemsForClaim with an item", m.HasItemsForClaim(encodedClaim), true)
+	requireEqual(t, "HasItems with an item", m.EstimateClaim(command.KindClaim, encodedClaim).HasItems, true)
 	requireQuotaError := func(request proto.Message) {
 		var result Result
 		m.Apply(m.buildCommand(request), &result)
@@ -243,7 +243,7 @@ func TestWorkersEmptyAQueueThatHasFilledItsQuota(t *testing.T) {
 	m.applyRequest(buildComplete(claim.Contender, claim.Job.ItemRevision))
 	requireEqual(t, "the used bytes", m.ListQuotas()[0].UsedBytes, 0)
 	requireQuotaError(buildClaim("q", 1))
-	requireEqual(t, "HasItemsForClaim without an item", m.HasItemsForClaim(encodedClaim), false)
+	requireEqual(t, "HasItems without an item", m.EstimateClaim(command.KindClaim, encodedClaim).HasItems, false)
 }
 
 func TestDeletionOfAllItemsEmptiesTheQueueAtOnce(t *testing.T) {

@@ -23,6 +23,13 @@ func (t *Table) GetReservedBytes() int64 {
 // GetClaimedBytes returns the size of the claimed items. Any goroutine may call it.
 func (t *Table) GetClaimedBytes() int64 { return t.itemBytes[StateClaimed].Load() }
 
+// GetDueGrantCount returns the number of waiting workers for which an item is ready. Any goroutine may call it.
+func (t *Table) GetDueGrantCount() int64 { return t.dueGrantCount.Load() }
+
+func (q *queue) getDueGrantCount() int64 {
+	return min(q.sets[StateWaiting].count, q.sets[StateReady].count)
+}
+
 // GetItemBytes returns the size of all items of name, which must have an entry.
 func (t *Table) GetItemBytes(name []byte) int64 {
 	sets := &t.findQueue(name).sets

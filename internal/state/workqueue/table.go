@@ -56,6 +56,8 @@ type Table struct {
 	entryCounts [stateCount]atomic.Int64
 	itemBytes   [stateCount]atomic.Int64
 	byteCount   atomic.Int64
+	// dueGrantCount is the sum of getDueGrantCount over all queues.
+	dueGrantCount atomic.Int64
 }
 
 // Status describes one queue, or the sum of all.
@@ -83,6 +85,7 @@ func (t *Table) clearState() {
 		t.itemBytes[state].Store(0)
 	}
 	t.byteCount.Store(0)
+	t.dueGrantCount.Store(0)
 }
 
 // IsEmpty reports whether the table has no entry.
@@ -178,7 +181,11 @@ func (e *Entry) getTotals() totals {
 
 func (t *Table) addTotals(owner *queue, state State, change totals, sign int64) {
 	set := &owner.sets[state]
+	previousGrantCount := owner.getDueGrantCount()
 	set.count += sign * change.count
+	if grantCount := owner.getDueGrantCount(); grantCount != previousGrantCount {
+		t.dueGrantCount.Add(grantCount - previousGrantCount)
+	}
 	set.byteCount += sign * change.byteCount
 	set.hash += uint64(sign) * change.hash
 	t.entryCounts[state].Add(sign * change.count)
