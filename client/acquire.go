@@ -114,7 +114,13 @@ func (l *Lock) createContender(ctx context.Context, request acquisition) error {
 	defer cancel(nil)
 	s := l.sharedSession
 	var response enrollment
-	err := s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) (err error) {
+	var call *largeCall
+	if l.form == formWorker {
+		call = &largeCall{}
+	}
+	err := s.sendCommand(ctx, call, func(
+		ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64,
+	) (err error) {
 		// The response tells the contender's state at a time after this renewal.
 		l.confirmedTime.Store(s.renewalSendTime.Load())
 		l.isLoginSkipped = l.client.connection.isLoginSkipped(ctx)
@@ -211,7 +217,9 @@ func (l *Lock) fetchGrant(ctx context.Context) error {
 		return nil
 	}
 	ctx = l.sharedSession.cluster.bindContext(ctx)
-	err := l.client.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
+	err := l.client.sendRestartableCall(ctx, true, &largeCall{}, func(
+		ctx context.Context, stub coordinationpb.CoordinationClient,
+	) error {
 		response, err := stub.Wait(ctx, &coordinationpb.WaitRequest{Key: []byte(l.id.key), Token: l.id.token})
 		l.grant = grantDetails{job: response.GetJob(), holder: response.GetHolder()}
 		return err

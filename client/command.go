@@ -6,6 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/service/lock/layout"
@@ -19,16 +22,16 @@ type commandFunc func(ctx context.Context, service coordinationpb.CoordinationCl
 
 // sendCommand repeats send until it has a definite answer. No earlier attempt can then take effect any more.
 // An error matches ErrOutcomeUnknown if any attempt may have been executed.
-func (s *Session) sendCommand(ctx context.Context, send commandFunc) error {
+func (s *Session) sendCommand(ctx context.Context, call *largeCall, send commandFunc) error {
 	ctx = s.cluster.bindContext(ctx)
-	err := s.sendInEpoch(ctx, send)
+	err := s.sendInEpoch(ctx, call, send)
 	for delay := time.Duration(0); errors.Is(err, ErrOutcomeUnknown) && isTransient(err); delay = repeatDelay {
 		if !sleepUnlessDone(ctx, delay) {
 			return newOutcomeError(ctx.Err(), context.Cause(ctx))
 		}
 		err = s.raiseEpoch(ctx)
 		if err == nil {
-			err = s.sendInEpoch(ctx, send)
+			err = s.sendInEpoch(ctx, call, send)
 		}
 		if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 			if ctx.Err() != nil {
@@ -41,10 +44,12 @@ func (s *Session) sendCommand(ctx context.Context, send commandFunc) error {
 }
 
 // sendInEpoch repeats send only after refusals. After an unknown outcome, later commands get a newer epoch.
-func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
+func (s *Session) sendInEpoch(ctx context.Context, call *largeCall, send commandFunc) error {
 	for {
 		var epoch uint64
-		err := s.client.sendCall(ctx, false, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
+		err := s.client.sendRestartableCall(ctx, false, call, func(
+			ctx context.Context, stub coordinationpb.CoordinationClient,
+		) error {
 			epoch = s.epoch.Load()
 			return send(ctx, stub, epoch)
 		})
@@ -63,10 +68,31 @@ func (s *Session) sendInEpoch(ctx context.Context, send commandFunc) error {
 func (c *Client) sendCall(
 	ctx context.Context, isRepeatable bool, send func(context.Context, coordinationpb.CoordinationClient) error,
 ) error {
+	return c.sendRestartableCall(ctx, isRepeatable, nil, send)
+}
+
+// largeCall is the state, across its attempts, of a call that can carry an item or a result. On a narrow network its
+// own data delays the probes, so like a read it is not canceled again after a restart. It is nil for a small call.
+type largeCall struct{ isRestarted bool }
+
+func (c *Client) sendRestartableCall(
+	ctx context.Context, isRepeatable bool, call *largeCall,
+	send func(context.Context, coordinationpb.CoordinationClient) error,
+) error {
 	return c.connection.sendRequest(ctx, isRepeatable, func(ctx context.Context, l *link) error {
-		ctx, cancel := joinContexts(ctx, l.ctx)
-		defer cancel(nil)
-		return send(ctx, coordinationpb.NewCoordinationClient(l))
+		if call != nil && call.isRestarted {
+			l.restartedCallCount.Add(1)
+			defer l.restartedCallCount.Add(-1)
+		} else {
+			var cancel context.CancelCauseFunc
+			ctx, cancel = joinContexts(ctx, l.ctx)
+			defer cancel(nil)
+		}
+		err := send(ctx, coordinationpb.NewCoordinationClient(l))
+		if call != nil {
+			call.isRestarted = status.Code(err) == codes.Canceled
+		}
+		return err
 	})
 }
 
@@ -75,7 +101,8 @@ func (c *Client) sendIdempotentCommand(
 	ctx context.Context, send func(context.Context, coordinationpb.CoordinationClient) error,
 ) error {
 	isUnanswered := false
-	err := c.sendCall(ctx, true, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
+	call := &largeCall{}
+	err := c.sendRestartableCall(ctx, true, call, func(ctx context.Context, stub coordinationpb.CoordinationClient) error {
 		err := send(ctx, stub)
 		isUnanswered = isUnanswered || err != nil && outcome.Classify(err) != outcome.NotExecuted
 		return err
@@ -138,7 +165,7 @@ func (c *Client) findContender(
 			}
 		}
 		if len(response.GetNextPageToken()) == 0 {
-			return nil, 0, err
+			return nil, response.GetHeader().GetRevision(), err
 		}
 		request.PageToken = response.NextPageToken
 	}

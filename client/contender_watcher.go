@@ -10,7 +10,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
@@ -175,7 +177,16 @@ func (w *contenderWatcher) resumeWatchLocked(l *Lock) {
 func (w *contenderWatcher) runStreams() {
 	c := w.client
 	ctx := metadata.AppendToOutgoingContext(addWatchMetadata(c.connection.ctx), lowLatencyMetadataKey, "true")
-	err := c.connection.retryAttempts(ctx, true, w.followStream)
+	isRestarted := false
+	err := c.connection.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
+		err := w.followStream(ctx, l)
+		isCanceled := status.Code(err) == codes.Canceled
+		if isCanceled && isRestarted {
+			w.verifyWaitingWorkers()
+		}
+		isRestarted = isCanceled
+		return err
+	})
 	if err == nil {
 		return
 	}
@@ -185,6 +196,18 @@ func (w *contenderWatcher) runStreams() {
 	w.forgetIdleWatchesLocked()
 	for _, watch := range w.watches {
 		w.suspendWatchLocked(watch.lock, err)
+	}
+}
+
+// verifyWaitingWorkers follows the second restart of the stream in a row. On a narrow network, the event with a large
+// job delays the probes, and so would restart each stream. A listing reports the grant without the job.
+func (w *contenderWatcher) verifyWaitingWorkers() {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	for _, watch := range w.watches {
+		if l := watch.lock; l != nil && l.form == formWorker && l.state == lockWaiting {
+			l.session.Load().requestVerificationLocked()
+		}
 	}
 }
 

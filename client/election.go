@@ -63,8 +63,9 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 	hasValue := func(stored *mvccpb.KeyValue) bool {
 		return stored.CreateRevision == l.Token && string(stored.Value) == value
 	}
+	call := &largeCall{}
 	for delay := time.Duration(0); ; delay = repeatDelay {
-		unansweredErr := s.sendInEpoch(ctx, send)
+		unansweredErr := s.sendInEpoch(ctx, call, send)
 		if !errors.Is(unansweredErr, ErrOutcomeUnknown) || !isTransient(unansweredErr) {
 			return unansweredErr
 		}

@@ -170,6 +170,7 @@ func (j *Job) sendCompletion(
 	ctx context.Context, s *Session, request *coordinationpb.CompleteRequest,
 ) (response *coordinationpb.CompleteResponse, err error) {
 	request.Lease = s.leaseID
+	call := &largeCall{}
 	for delay := time.Duration(0); ; delay = repeatDelay {
 		if unansweredErr := j.unansweredErr; unansweredErr != nil {
 			isCompleted, err := j.resolveCompletion(ctx, s)
@@ -186,7 +187,7 @@ func (j *Job) sendCompletion(
 			sleepUnlessDone(ctx, delay)
 		}
 		j.lastRequest = request
-		err = s.sendInEpoch(ctx, func(
+		err = s.sendInEpoch(ctx, call, func(
 			ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64,
 		) (err error) {
 			request.Epoch = epoch
@@ -209,25 +210,21 @@ func (j *Job) resolveCompletion(ctx context.Context, s *Session) (isCompleted bo
 	if err := s.raiseEpoch(ctx); err != nil {
 		return false, err
 	}
-	worker, _, err := s.findContender(ctx, j.id.key)
+	worker, revision, err := s.findContender(ctx, j.id.key)
 	switch {
 	case err != nil || worker.GetToken() == j.id.token:
 		return false, err
 	case worker != nil && j.lastRequest.ClaimNext:
-		// Only the completion can have created the key again.
-		return true, nil
+		// A worker that was lost is not created again.
 	case j.ownSession != nil && j.ownSession != s:
 		return false, errors.New("the claim has ended, by its completion or by an unanswered move to another lease")
+	default:
+		if err := j.checkLossRevision(ctx, s); err != nil {
+			return false, err
+		}
 	}
-	if err := j.checkLossRevision(ctx, s); err != nil {
-		return false, err
-	}
-	// Another process can have released or transferred the claim in the name of its lease, which is no loss.
-	item, err := j.client.readKey(ctx, j.Name+"/items/"+j.ID)
-	if err != nil {
-		return false, err
-	}
-	return item == nil || item.CreateRevision > j.lastRequest.ItemRevision, nil
+	proof := completionProof{kv: j.client.rawKV, request: j.lastRequest, itemKey: []byte(j.Name + "/items/" + j.ID)}
+	return proof.isApplied(ctx, revision)
 }
 
 // checkLossRevision returns nil if the lease of s has lost no contender since the claim was last seen intact.

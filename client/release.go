@@ -110,7 +110,7 @@ func (l *Lock) sendRelease(ctx context.Context, s *Session) error {
 		}
 	}
 	isUnused := l.form == formWorker && (l.period.Load() == nil || l.isUnused.Load() || token != l.id.token)
-	return s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+	return s.sendCommand(ctx, nil, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		_, err := stub.Release(ctx, &coordinationpb.ReleaseRequest{
 			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: token, IsUnused: isUnused,
 		})

@@ -92,7 +92,7 @@ func (l *Lock) moveToLease(own *Session) error {
 
 // sendTransfer returns a revision at which the key was intact and had the lease newLeaseID instead of that of s.
 func (l *Lock) sendTransfer(ctx context.Context, s *Session, newLeaseID int64) (revision int64, err error) {
-	err = s.sendCommand(ctx, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+	err = s.sendCommand(ctx, nil, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
 			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: l.id.token, NewLease: newLeaseID,
 		})

@@ -10,6 +10,6 @@
 
 **Rejected.** A write number would record the outcome itself, but a proxy takes none from its clients, so this resolution would have to stay beside it.
 
-**Cost.** One more read after a lost response. A process that transfers the claim in the name of the worker's lease can still mislead it, if the successor also finishes the item before that read.
+**Cost.** One more read after a lost response. A transfer by another process could still mislead it, until the [proof from the history](completion-proof.md).
 
 **Test.** `TestCompletionSucceedsOnlyWithItsWrites`, `test_lost_completion_is_repeated_beside_other_claim`, `test_lost_completion_fails_after_foreign_release`.

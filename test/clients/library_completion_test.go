@@ -174,6 +174,30 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 		requireErrorIs(t, err, client.ErrLockLost)
 		f.requireValue("moved", "")
 	})
+	for name, test := range map[string]struct {
+		isTransferred bool
+		expected      error
+	}{"AfterCompletionOfSuccessor": {true, client.ErrLockLost}, "AfterForeignCompletion": {false, client.ErrOutcomeUnknown}} {
+		t.Run(name, func(t *testing.T) {
+			f := f.forSubtest(t)
+			f.submitItems(client.Item{ID: name})
+			job := f.claimJob(name, 1)
+			leaseID := job.GetLease()
+			item := testutil.RequireResult(f.stock.Get(f.ctx, f.name+"/items/"+name))(t).Kvs[0]
+			err := loseCompletion(job, func() {
+				if test.isTransferred {
+					leaseID = clientv3.LeaseID(grantLease(t, f.stock))
+					f.transferClaim(job, leaseID)
+				}
+				stub := coordinationpb.NewCoordinationClient(f.stock.ActiveConnection())
+				testutil.RequireResult(stub.Complete(f.ctx, &coordinationpb.CompleteRequest{
+					Key: []byte(job.Key), Token: job.Token, Lease: int64(leaseID), Epoch: 1, ItemRevision: item.ModRevision,
+				}))(t)
+			})
+			requireErrorIs(t, err, test.expected)
+			f.requireValue(name, "")
+		})
+	}
 	t.Run("AfterUnansweredMove", func(t *testing.T) {
 		f := f.forSubtest(t)
 		queue := f.store.Queue(f.name)
