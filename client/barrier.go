@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -125,6 +127,9 @@ func (id generationID) isOpenIn(stored *mvccpb.KeyValue) bool {
 	return err == nil && openCount > id.generation
 }
 
+// openKeyWatchDelay is the time after which a waiter also watches NAME/open.
+const openKeyWatchDelay = time.Second
+
 // generationWatch serves all participants of one client that wait for one generation.
 type generationWatch struct {
 	// The client's mutex guards waiterCount.
@@ -173,7 +178,22 @@ func (c *Client) endGenerationWatchLocked(id generationID, watch *generationWatc
 
 // runGenerationWatch waits for the deletion of the generation's count of arrivals. Unlike NAME/open, that key exists
 // in the first generation too, and both an opening and a reset delete it.
+// A put of NAME/open opens the generation without that deletion, so a second watch ends the first.
 func (c *Client) runGenerationWatch(ctx context.Context, id generationID, watch *generationWatch) {
+	deletionCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var openRevision atomic.Int64
+	opening := &watcher{key: id.formatOpenKey(), revision: watch.startRevision}
+	opening.handleEvents = func(events []*mvccpb.Event) (isDone bool) {
+		index := slices.IndexFunc(events, func(event *mvccpb.Event) bool { return id.isOpenIn(event.Kv) })
+		if index >= 0 {
+			openRevision.Store(events[index].Kv.ModRevision)
+			cancel()
+		}
+		return index >= 0
+	}
+	// Most waits end before the delay. The other watch reports the errors, and suffices at a server's limit of watches.
+	defer time.AfterFunc(openKeyWatchDelay, func() { _ = c.connection.runWatcher(deletionCtx, opening) }).Stop()
 	w := &watcher{
 		key: fmt.Appendf(nil, "%s/arrived/%d/", id.name, id.generation), revision: watch.startRevision,
 		filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT},
@@ -184,8 +204,12 @@ func (c *Client) runGenerationWatch(ctx context.Context, id generationID, watch 
 		}
 		return len(deletions) > 0
 	}
-	watch.err = c.connection.runWatcher(ctx, w)
-	if watch.err == nil {
+	watch.err = c.connection.runWatcher(deletionCtx, w)
+	if revision := openRevision.Load(); revision != 0 {
+		watch.endRevision = revision
+		watch.isOpen = true
+		watch.err = nil
+	} else if watch.err == nil {
 		watch.isOpen, _, watch.err = c.readGeneration(ctx, id, watch.endRevision)
 	}
 	c.mutex.Lock()

@@ -36,6 +36,14 @@ def test_unanswered_addition_is_executed_once(client: quorate.Client, intercepto
     assert client.add_to_counter("jobs/count", 0) == 1
 
 
+def test_put_of_open_key_ends_wait(client: quorate.Client) -> None:
+    with futures.ThreadPoolExecutor(1) as workers:
+        waiter = workers.submit(client.wait_at_barrier, "jobs/step", "a", 2, timeout=TIMEOUT)
+        wait_until(lambda: bool(client.get_key("jobs/step/arrived/0/a")))
+        client.put_key("jobs/step/open", "1")
+        waiter.result()
+
+
 def test_barrier_opens_for_distinct_participants(client: quorate.Client, interceptors: Interceptors) -> None:
     lose_next_call(interceptors, "Arrive", is_executed=True)
     for _ in range(2):

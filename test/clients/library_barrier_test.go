@@ -31,6 +31,15 @@ func TestWaiterArrivesAgainAfterReset(t *testing.T) {
 	}})
 }
 
+func TestPutOfOpenKeyEndsWait(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	waitForFirst := f.startWait("first")
+	cluster.WaitForKeyCount(t, f.stock, f.name+"/arrived/0/first", 1)
+	testutil.RequireResult(f.stock.Put(f.ctx, f.name+"/open", "1"))(t)
+	testutil.RequireResult(waitForFirst())(t)
+}
+
 func TestCopyOfArrivalDoesNotCountAfterReset(t *testing.T) {
 	t.Parallel()
 	f, calls := newInterruptingFixture(t, coordinationpb.Coordination_Arrive_FullMethodName)

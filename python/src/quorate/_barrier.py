@@ -2,19 +2,22 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from ._connection import Connection
-from ._context import Context
+from ._context import Context, Flag
 from ._link import COORDINATION_SERVICE
 from ._outcome import get_failure, is_compaction
 from ._watch import Watcher
-from .errors import ClusterChangedError, CompactedError, OutcomeUnknownError, RequestError
+from .errors import ClosedError, ClusterChangedError, CompactedError, OutcomeUnknownError, QuorateError, RequestError
 
 # The interval between the attempts of an arrival whose outcome stays unknown.
 _REPEAT_DELAY = 0.1
+# The time after which a waiter also watches NAME/open. Most waits end before it.
+_OPEN_KEY_WATCH_DELAY = 1.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -87,5 +90,22 @@ class Arrival:
         """Wait for the deletion of the count of arrivals, and return whether that was an opening instead of a reset."""
         key = b"%s/arrived/%d/" % (self.request.name, self.request.generation)
         watcher = Watcher(self.connection, key, b"", arrival_revision, omits_puts=True)
-        deletions = await watcher.follow_until(self.context, bool)
+        opened = Flag()
+        with Context(self.context) as watch_context:
+            watch_context.start_task(self._watch_open_key(watch_context, arrival_revision, opened))
+            try:
+                deletions = await watcher.follow_until(watch_context, bool)
+            except QuorateError:
+                if opened.is_set:
+                    return True
+                raise
         return (await self._read_generation(deletions[0].mod_revision))[0]
+
+    async def _watch_open_key(self, context: Context, arrival_revision: int, opened: Flag) -> None:
+        """Set opened and end context at a put that opens the generation. The other watch reports the errors."""
+        if await context.sleep_unless_ended(_OPEN_KEY_WATCH_DELAY):
+            watcher = Watcher(self.connection, self.request.name + b"/open", b"", arrival_revision)
+            with contextlib.suppress(QuorateError):
+                await watcher.follow_until(context, lambda changes: any(map(self._is_open_in, changes)))
+                opened.set()
+                context.cancel(ClosedError("the generation has opened"))
