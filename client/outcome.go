@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,7 +49,7 @@ var workerRejectionPrefixes = []string{
 
 // IsWorkerRejection reports whether err is a rejection by the cluster that a worker would also get for further jobs:
 // a denied permission or login, a full quota, or ErrDefinitionMismatch. A worker that continued after it would move
-// the whole queue to the dead letters.
+// the whole queue to the dead letters. It is false for a request that is too large for a quota with room for others.
 func IsWorkerRejection(err error) bool {
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return false
@@ -59,8 +60,25 @@ func IsWorkerRejection(err error) bool {
 	} else if statusErr, isStatus := errors.AsType[statusError](err); isStatus {
 		message = statusErr.GRPCStatus().Message()
 	}
+	if isOversizedRequest(message) {
+		return false
+	}
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(message, prefix) }
 	return errors.Is(err, ErrDefinitionMismatch) || slices.ContainsFunc(workerRejectionPrefixes, hasPrefix)
+}
+
+var quotaUsePattern = regexp.MustCompile(` is exceeded: (\d+) of (\d+) bytes are used, and the request adds (\d+)$`)
+
+// isOversizedRequest reports whether message is that of a quota with room for other requests: it is not full, and the
+// request exceeds all of it, or it is less than half full.
+func isOversizedRequest(message string) bool {
+	match := quotaUsePattern.FindStringSubmatch(message)
+	if match == nil {
+		return false
+	}
+	var usedBytes, limitBytes, addedBytes int64
+	_, err := fmt.Sscan(strings.Join(match[1:], " "), &usedBytes, &limitBytes, &addedBytes)
+	return err == nil && usedBytes < limitBytes && (addedBytes > limitBytes || usedBytes < limitBytes-usedBytes)
 }
 
 type statusError interface {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"quorate/client"
@@ -30,6 +31,22 @@ func TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard(t *testing.T) {
 	holder := startCommand(t, c, "lock", "job", "--ttl", "3s", "--", "sh", "-c",
 		`read -r _ _ _ lock _ < /proc/$PPID/stat; kill -STOP $lock; sleep 0.1; kill -STOP $PPID; setsid sleep 90 & sleep 0.1; echo $! started; kill -KILL $PPID $lock`)
 	requireEndBeforeNextHolder(t, c, waitForProcessIDs(t, holder)[0])
+}
+
+// A worker cannot tell the denial of one item's result from that of all results.
+func TestKnownIssueItemWithDeniedResultStopsEveryWorker(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	f := newLibraryFixture(t, c.GetEndpoints()...)
+	f.name = "jobs/queue"
+	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "permitted"})
+	enableAuth(t, f.stock)
+	f.stock = logInUser(t, c, "root")
+	testutil.RequireResult(f.stock.RoleGrantPermission(f.ctx, "worker", "results/permitted", "",
+		clientv3.PermissionType(clientv3.PermWrite)))(t)
+	f.requireWorkerReachesSecondItem(
+		openLibrary(t, client.Config{Endpoints: c.GetEndpoints(), Username: "worker", Password: "worker"}))
 }
 
 func TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard(t *testing.T) {

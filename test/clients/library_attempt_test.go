@@ -75,6 +75,7 @@ func TestCompletionErrorsDecideWhetherWorkerStops(t *testing.T) {
 func TestWorkerStopsAtRejectionsOfCluster(t *testing.T) {
 	t.Parallel()
 	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	testutil.RequireResult(f.stock.Put(f.ctx, "results/earlier", strings.Repeat("v", 1024)))(t)
 	testutil.RequireResult(cluster.RunQuorate("quota", "set", "results/", "1KiB", "--endpoints", f.stock.Endpoints()[0],
 		"--timeout", cluster.Timeout.String()))(t)
 	testutil.RequireResult(f.store.Semaphore("licenses", 2).Acquire(f.ctx, 1))(t)
@@ -100,6 +101,36 @@ func TestWorkerStopsAtRejectionsOfCluster(t *testing.T) {
 		}
 	}
 	f.claimJob("item", 2)
+}
+
+func TestResultAboveQuotaUsesAttemptsOfItsItem(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	testutil.RequireResult(cluster.RunQuorate("quota", "set", "results/", "1KiB", "--endpoints", f.stock.Endpoints()[0],
+		"--timeout", cluster.Timeout.String()))(t)
+	f.submitItems(client.Item{ID: "large", Value: strings.Repeat("v", 2000)}, client.Item{ID: "small"})
+	f.requireWorkerReachesSecondItem(f.store)
+}
+
+// requireWorkerReachesSecondItem expects that the first item of the queue becomes a dead letter. Like a supervisor, it
+// restarts a worker that stops.
+func (f libraryFixture) requireWorkerReachesSecondItem(store *client.Client) {
+	f.t.Helper()
+	const maxStartCount = 12
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var err error
+	for range maxStartCount {
+		err = store.Queue(f.name).Work(ctx, func(ctx context.Context, job *client.Job) error {
+			err := job.Complete(ctx, clientv3.OpPut("results/"+job.ID, job.Value))
+			if err == nil {
+				cancel()
+			}
+			return err
+		})
+	}
+	requireErrorIs(f.t, err, context.Canceled)
+	cluster.WaitForKeyCount(f.t, f.stock, f.name+"/dead/", 1)
 }
 
 func TestShutdownUsesNoAttempt(t *testing.T) {

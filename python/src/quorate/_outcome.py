@@ -1,5 +1,7 @@
 """What an error proves about the execution of a request. docs/other-languages.md states the rules."""
 
+import re
+
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
 from .errors import RequestError
@@ -24,6 +26,7 @@ _WORKER_REJECTION_PREFIXES = (
     "etcdserver: mvcc: database space exceeded",
     "quorate: the quota of the prefix",
 )
+_QUOTA_USE_PATTERN = re.compile(r" is exceeded: (\d+) of (\d+) bytes are used, and the request adds (\d+)$")
 #: The messages of refusals that a new token may cure.
 TOKEN_MESSAGES = {
     "etcdserver: invalid auth token",
@@ -112,4 +115,9 @@ def is_compaction(error: RequestError) -> bool:
 
 def is_worker_rejection(error: RequestError) -> bool:
     """Return whether a worker would get error for further jobs too, until an operator acts."""
+    if match := _QUOTA_USE_PATTERN.search(error.message):
+        used_bytes, limit_bytes, added_bytes = map(int, match.groups())
+        if used_bytes < limit_bytes and (added_bytes > limit_bytes or 2 * used_bytes < limit_bytes):
+            # The quota has room for smaller results.
+            return False
     return error.message.startswith(_WORKER_REJECTION_PREFIXES)
