@@ -10,6 +10,6 @@
 
 **Rejected.** By reasoning, not by a run. Single repetitions from a timer: the timer becomes due during a step that computes, so each would meet a finished inner task. Repeating at once interrupts every cleanup, and the lock would then be released beside a subprocess that still runs.
 
-**Cost.** A cleanup that outlasts that time is canceled, unless it is shielded. A `TaskGroup` cancels its children only once, so a child that absorbs that is not stopped.
+**Cost.** A cleanup that outlasts that time is canceled, unless it is shielded. [Child tasks](asyncio-child-tasks.md) needed a further fix.
 
 **Test.** `test_absorbed_cancellation_is_repeated`, and `test_cleanup_of_broken_lock_is_not_canceled` for the opposite error.

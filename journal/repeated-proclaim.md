@@ -6,7 +6,7 @@
 
 **Cause.** Raising the epoch stops a copy that is on its way, but does not tell whether it was applied.
 
-**Fix.** After an unknown outcome, `Proclaim` raises the epoch, and repeats the command only if the key has not been written with that value since the last revision that the client had seen before the call. Python repeats none.
+**Fix.** After an unknown outcome, `Proclaim` raises the epoch, and repeats the command only if the key has not been written with that value since the last revision that the client had seen before the call. [Python](python-proclaim-failover.md) followed.
 
 **Rejected.** A write number does not help through a proxy. Serializing the calls would still execute one twice. The first version read the current revision before each call, which doubled its round trips.
 

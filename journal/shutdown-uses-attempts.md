@@ -8,6 +8,6 @@
 
 **Fix.** Both packages release their idle and interrupted workers as unused before they revoke a lease. A completion outlasts the context of `Work` by 5 s, unless that context is a lock's and the lock has ended. A job that the context interrupts uses no attempt, and neither does a Python job whose block ends by `KeyboardInterrupt`, `sys.exit(0)` or the client's `close`.
 
-**Cost.** One more commit for each worker at a close. A Python job whose task is canceled still uses an attempt, because a timeout around the job looks the same, and such an item must reach the dead letters.
+**Cost.** One more commit for each worker at a close. [Canceled Python tasks](python-canceled-worker.md) needed a further fix.
 
 **Test.** `TestCloseUsesNoAttempt`, `TestShutdownUsesNoAttempt`, `python/tests/test_attempts.py`.

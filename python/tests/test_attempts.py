@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import pathlib
+import sys
 from concurrent import futures
 
 import pytest
@@ -11,6 +12,7 @@ from conftest import TIMEOUT, Deployment, Interceptors, Send, lose_next_call, ru
 from google.protobuf.message import Message
 
 import quorate
+import quorate.aio
 from quorate import _coordination_pb2 as coordination
 from quorate._context import Context
 from quorate._link import COORDINATION_SERVICE
@@ -85,6 +87,50 @@ async def test_close_beside_workers_uses_no_attempt(deployment: Deployment, clie
     assert client.get_queue("q").claim_job(TIMEOUT).attempt == 1
 
 
+@pytest.mark.parametrize("closes_client", [False, True])
+@run_async
+async def test_canceled_worker_uses_no_attempt(
+    deployment: Deployment, client: quorate.Client, closes_client: bool
+) -> None:
+    is_working = asyncio.Event()
+
+    async def run_worker() -> None:
+        async with tasks if closes_client else contextlib.nullcontext():
+            async for job in tasks.get_queue("q").iterate_jobs():
+                async with job:
+                    is_working.set()
+                    await asyncio.sleep(TIMEOUT)
+
+    client.get_queue("q").submit_items("scene")
+    async with deployment.create_async_client() as tasks:
+        worker = asyncio.create_task(run_worker())
+        await is_working.wait()
+        worker.cancel()
+        await asyncio.wait([worker])
+        assert (await asyncio.to_thread(client.get_queue("q").claim_job, TIMEOUT)).attempt == 1
+
+
+if sys.version_info >= (3, 11):
+
+    @run_async
+    async def test_timeout_around_job_uses_attempt(deployment: Deployment, client: quorate.Client) -> None:
+        async def run_job(job: quorate.aio.Job) -> None:
+            async with job:
+                await asyncio.sleep(TIMEOUT)
+
+        client.get_queue("q").submit_items("scene")
+        async with deployment.create_async_client() as tasks, tasks.get_queue("q").iterate_jobs() as jobs:
+            for run_step in (run_job, lambda job: asyncio.gather(run_job(job)), run_job):
+                job = await anext(jobs)
+                session = await tasks.open_session()
+                with pytest.raises(TimeoutError):
+                    # The exit of session suspends the task while it is still being canceled.
+                    async with asyncio.timeout(0), session:
+                        await run_step(job)
+            # Without a request for the next job, a timer releases the last one.
+            assert (await asyncio.to_thread(client.get_queue("q").claim_job, TIMEOUT)).attempt == 4
+
+
 def test_iteration_continues_beside_completion(client: quorate.Client, interceptors: Interceptors) -> None:
     async def delay_response(context: Context, _: Message, send: Send) -> object:
         del interceptors["Complete"]
@@ -126,6 +172,30 @@ def test_lost_completion_fails_after_foreign_release(client: quorate.Client, int
     send_request(client, COORDINATION_SERVICE + "Release", release, coordination.ReleaseResponse)
     lose_next_call(interceptors, "Complete", is_executed=False)
     with pytest.raises(quorate.LockLostError):
+        job.complete_item(quorate.Put("result", "done"))
+
+
+@pytest.mark.usefixtures("_without_watches")
+@pytest.mark.parametrize("is_transferred", [False, True])
+def test_lost_completion_fails_after_foreign_completion(
+    client: quorate.Client, interceptors: Interceptors, is_transferred: bool
+) -> None:
+    client.get_queue("q").submit_items("scene")
+    job = client.get_queue("q").claim_job()
+    key, lease_id = job.key.encode(), job.lease_id
+    if is_transferred:
+        successor_id = client.open_session().lease_id
+        transfer = coordination.TransferRequest(
+            key=key, token=job.token, lease=lease_id, epoch=1, new_lease=successor_id
+        )
+        send_request(client, COORDINATION_SERVICE + "Transfer", transfer, coordination.TransferResponse)
+        lease_id = successor_id
+    completion = coordination.CompleteRequest(
+        key=key, token=job.token, lease=lease_id, epoch=1, item_revision=job._worker.job.item_revision
+    )
+    send_request(client, COORDINATION_SERVICE + "Complete", completion, coordination.CompleteResponse)
+    lose_next_call(interceptors, "Complete", is_executed=False)
+    with pytest.raises(quorate.LockLostError if is_transferred else quorate.OutcomeUnknownError):
         job.complete_item(quorate.Put("result", "done"))
 
 

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import sys
+from collections.abc import Awaitable, Callable
 from concurrent import futures
 
 import pytest
 from conftest import LONG_TTL, TIMEOUT, Deployment, break_lock, run_async, run_in_loop
 
 import quorate
+import quorate.aio
 from quorate._context import read_clock
 
 
@@ -34,6 +37,71 @@ async def test_absorbed_cancellation_is_repeated(
                 await asyncio.sleep(TIMEOUT)
         # No cancellation is left over.
         await asyncio.sleep(0.1)
+
+
+async def run_in_group(child: Awaitable[None]) -> None:
+    if sys.version_info < (3, 11):
+        pytest.skip("TaskGroup needs Python 3.11")
+    async with asyncio.TaskGroup() as group:
+        group.create_task(asyncio.wait_for(child, None))
+
+
+CHILD_RUNNERS: dict[str, Callable[[Awaitable[None]], Awaitable[object]]] = {
+    "group": run_in_group,
+    "nested groups": lambda child: run_in_group(run_in_group(child)),
+    "wait_for": lambda child: asyncio.wait_for(child, 10 * TIMEOUT),
+    "gather": lambda child: asyncio.gather(asyncio.sleep(TIMEOUT), child),
+}
+
+
+@pytest.mark.parametrize("runner", CHILD_RUNNERS)
+@run_async
+async def test_absorbed_cancellation_of_child_task_is_repeated(
+    deployment: Deployment, client: quorate.Client, monkeypatch: pytest.MonkeyPatch, runner: str
+) -> None:
+    monkeypatch.setattr("quorate._cancel_scope._MAX_CLEANUP_TIME", 0)
+    was_held_at_exit: list[bool] = []
+
+    async def absorb_cancellations() -> None:
+        break_lock(client, lock)
+        for _ in range(12):
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(TIMEOUT)
+                return
+        was_held_at_exit.append(bool(client.get_key(lock.key)))
+
+    async with deployment.create_async_client() as tasks:
+        is_finished = asyncio.Event()
+        lock = await tasks.acquire_lock("job")
+        with pytest.raises(quorate.LockLostError):  # noqa: PT012
+            async with lock:
+                shielded = asyncio.create_task(is_finished.wait())
+                await asyncio.gather(asyncio.shield(shielded), CHILD_RUNNERS[runner](absorb_cancellations()))
+        assert was_held_at_exit == [True]
+        is_finished.set()
+        assert await shielded
+
+
+@run_async
+async def test_transfer_stops_only_unrelated_block(deployment: Deployment, client: quorate.Client) -> None:
+    async def transfer_lock(lock: quorate.aio.Lock) -> None:
+        await lock.transfer_to_lease(client.open_session().lease_id)
+        await asyncio.sleep(0.05)
+
+    async with deployment.create_async_client() as tasks:
+        async with await tasks.acquire_lock("own") as lock:
+            await asyncio.gather(transfer_lock(lock))
+        lock = await tasks.acquire_lock("unrelated")
+        transfer = asyncio.create_task(transfer_lock(lock))
+        with pytest.raises(quorate.ClosedError):
+            async with lock:
+                await asyncio.sleep(TIMEOUT)
+        await transfer
+
+
+def test_block_can_transfer_in_other_thread(client: quorate.Client) -> None:
+    with client.acquire_lock("job") as lock, futures.ThreadPoolExecutor(1) as pool:
+        pool.submit(lock.transfer_to_lease, client.open_session().lease_id).result()
 
 
 @run_async

@@ -142,6 +142,16 @@ def test_lost_release_beside_lost_lock_does_not_hide_own_loss(
         pass
 
 
+@pytest.mark.usefixtures("_without_watches")
+def test_lost_release_does_not_hide_break_of_only_lock(client: quorate.Client, interceptors: Interceptors) -> None:
+    """No listing precedes the release of a lease's only lock."""
+    lock = client.acquire_lock("job")
+    break_lock(client, lock)
+    lose_next_call(interceptors, "Release", is_executed=True)
+    with pytest.raises(quorate.LeaseUnconfirmedError), lock:
+        pass
+
+
 def test_lock_that_is_lost_after_lost_release_is_not_reported(
     client: quorate.Client, interceptors: Interceptors
 ) -> None:
@@ -192,11 +202,30 @@ def test_rejected_release_ends_with_its_lease(client: quorate.Client, intercepto
 def test_late_proclaim_replaces_no_later_value(client: quorate.Client, interceptors: Interceptors) -> None:
     with client.acquire_leadership("job", "first") as lock:
         requests = lose_next_call(interceptors, "Proclaim", is_executed=False)
-        with pytest.raises(quorate.OutcomeUnknownError):
-            lock.proclaim_value("second")
+        lock.proclaim_value("second")
+        assert [stored.value for stored in client.list_keys("")] == [b"second"]
         lock.proclaim_value("third")
         assert_is_fenced(client, "Proclaim", requests[0])
         assert [stored.value for stored in client.list_keys("")] == [b"third"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_unanswered_proclaim_is_applied_once(
+    client: quorate.Client, interceptors: Interceptors, is_replaced: bool
+) -> None:
+    async def lose_response(context: Context, _: Message, send: Send) -> object:
+        del interceptors["Proclaim"]
+        await send()
+        if is_replaced:
+            await lock._contender.proclaim_value(context, b"third")
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    with client.acquire_leadership("job", "first") as lock:
+        interceptors["Proclaim"] = lose_response
+        lock.proclaim_value("second")
+        expected = (b"third", 3) if is_replaced else (b"second", 2)
+        assert [(stored.value, stored.version) for stored in client.list_keys("")] == [expected]
+        lock.commit_operations(quorate.Put("result", ""))
 
 
 @pytest.mark.parametrize("is_executed", [True, False])

@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import sys
 from collections.abc import Callable
+from typing import Any
 
+from ._child_tasks import find_awaited_tasks
 from ._ownership import Block, Ownership
 from ._runtime import create_future
 from .errors import ClosedError, QuorateError
@@ -24,12 +27,20 @@ _BURST_INTERVAL = 0.05
 
 #: The scopes of all sessions and event loops.
 active_scopes: set[CancelScope] = set()
+#: The scopes in which the current task has entered or was created. Some may have ended.
+enclosing_scopes: contextvars.ContextVar[tuple[CancelScope, ...]] = contextvars.ContextVar("scopes", default=())
+
+
+def get_cancel_count(task: asyncio.Task[object]) -> int:
+    """Return the number of cancellations that no scope has withdrawn. It is 0 before Python 3.11."""
+    return task.cancelling() if sys.version_info >= (3, 11) else 0
 
 
 class CancelScope(Block):
     """A block of the current task that a session can cancel, as a deadline cancels that of asyncio.timeout.
 
     Any code can absorb a cancellation, as asyncio.wait_for does before Python 3.12, so it is repeated until the exit.
+    The tasks that the block awaits get the repetitions too, because gather, wait_for and TaskGroup forward only one.
     """
 
     def __init__(self, ownership: Ownership, handles_suspension: bool) -> None:
@@ -44,11 +55,15 @@ class CancelScope(Block):
         #: The checks of the task's other scopes that have found it waiting at this guard.
         self.deferred_checks: list[Callable[[], object]] = []
         self._cause: QuorateError | None = None
-        self._initial_cancel_count = task.cancelling() if sys.version_info >= (3, 11) else 0
+        self._initial_cancel_count = get_cancel_count(task)
         self._cancel_count = 0
+        self._round_count = 0
+        self._children: set[asyncio.Task[Any]] = set()
+        self._children_ended: asyncio.Future[Any] | None = None
         self._exit_listeners: list[Callable[[None], object]] = []
         ownership.blocks.append(self)
         active_scopes.add(self)
+        enclosing_scopes.set((*filter(active_scopes.__contains__, enclosing_scopes.get()), self))
 
     def call_soon(self, function: Callable[[], object]) -> None:
         """Run function on the task's event loop. A closed loop runs no work."""
@@ -73,18 +88,42 @@ class CancelScope(Block):
             self._cancel_task(max(cleanup_time, _MIN_CLEANUP_TIME))
 
     def _cancel_task(self, delay: float) -> None:
-        if self in active_scopes and self.task.cancel():
+        is_active = self in active_scopes and not self.task.done()
+        self._children = {child for child in self._children if not child.done()}
+        if not is_active and not self._children:
+            return
+        self._children |= find_awaited_tasks([self.task, *self._children] if is_active else self._children)
+        # The first cancellation reaches the children through their parents.
+        for child in self._children if self._round_count else ():
+            child.cancel()
+        if is_active and self.task.cancel():
             self._cancel_count += 1
-            next_delay = 0 if self._cancel_count % _BURST_CANCEL_COUNT else _BURST_INTERVAL
-            self.task.get_loop().call_later(delay, self._cancel_task, next_delay)
+        self._round_count += 1
+        next_delay = 0 if self._round_count % _BURST_CANCEL_COUNT else _BURST_INTERVAL
+        self.task.get_loop().call_later(delay, self._cancel_task, next_delay)
 
-    def exit_block(self, error_type: type[BaseException] | None) -> None:
+    async def exit_with_children(self, error_type: type[BaseException] | None) -> None:
+        """Call _exit_block, and wait for the canceled tasks that have outlasted the block."""
+        try:
+            self._exit_block(error_type)
+        finally:
+            if self._children_ended and error_type is not GeneratorExit:
+                await self._children_ended
+
+    def _report_exit(self, _: object = None) -> None:
+        for report_exit in self._exit_listeners:
+            report_exit(None)
+
+    def _exit_block(self, error_type: type[BaseException] | None) -> None:
         """Replace the scope's cancellations by their cause. Another exception or cancellation takes precedence."""
         self.ownership.blocks.remove(self)
         active_scopes.discard(self)
         self.start_deferred_checks()
-        for report_exit in self._exit_listeners:
-            report_exit(None)
+        if children := [child for child in self._children if not child.done()]:
+            self._children_ended = asyncio.gather(*children, return_exceptions=True)
+            self._children_ended.add_done_callback(self._report_exit)
+        else:
+            self._report_exit()
         is_only_cancellation = self._cancel_count > 0
         if sys.version_info >= (3, 11):
             for _ in range(self._cancel_count):

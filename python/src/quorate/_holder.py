@@ -13,6 +13,7 @@ from ._context import Context, Flag
 from ._link import Response
 from ._lock_lease import LockLease
 from ._outcome import get_failure
+from ._watch import find_version
 from .errors import (
     ClosedError,
     LeaseUnconfirmedError,
@@ -23,6 +24,9 @@ from .errors import (
     SessionEndedError,
 )
 from .transactions import decode_key
+
+# The interval between the attempts of a proclamation whose outcome stays unknown.
+_REPEAT_DELAY = 0.1
 
 _Result = TypeVar("_Result")
 
@@ -123,9 +127,7 @@ class Holder(Contender):
         request = coordination.ProclaimRequest(key=self.fences[0].key, token=self.fences[0].token, value=value)
         lease = self._lease
         try:
-            response = await lease.send_command(
-                context, request, coordination.ProclaimResponse, is_repeatable=False, ends_at_failover=False
-            )
+            revision = await self._send_proclamation(context, lease, request)
         except RequestError as error:
             reasons = (coordination.Failure.REASON_CONTENDER_LOST, coordination.Failure.REASON_LEASE_ENDED)
             if get_failure(error).reason not in reasons:
@@ -135,9 +137,40 @@ class Holder(Contender):
                 return await self.proclaim_value(context, value)
             self.record_state(ABSENT, 0)
             raise self._build_loss_error(ABSENT) from None
-        self.record_state(GRANTED, response.header.revision)
-        self.fence_revision = response.header.revision
+        if revision:
+            self.record_state(GRANTED, revision)
+            self.fence_revision = revision
         return None
+
+    async def _send_proclamation(
+        self, context: Context, lease: LockLease, request: coordination.ProclaimRequest
+    ) -> int:
+        """Return the revision of the response, or 0 if that was lost.
+
+        An unanswered command is repeated only if the key's history lacks it, or it could replace a later value.
+        """
+        since_revision = max(self.connection.selector.current.cluster.highest_revision, self.fence_revision)
+
+        def has_value(stored: pb.KeyValue) -> bool:
+            return stored.create_revision == request.token and stored.value == request.value
+
+        delay = 0.0
+        while True:
+            try:
+                response = await lease.send_command(
+                    context, request, coordination.ProclaimResponse, is_repeatable=False, ends_at_failover=not delay
+                )
+            except OutcomeUnknownError as unknown_outcome:
+                try:
+                    await context.sleep_unless_ended(delay)
+                    await lease.send_command(context, coordination.RaiseEpochRequest(), coordination.RaiseEpochResponse)
+                    if await find_version(self.connection, context, request.key, since_revision, has_value):
+                        return 0
+                except QuorateError:
+                    raise unknown_outcome from None
+                delay = _REPEAT_DELAY
+            else:
+                return response.header.revision
 
     async def get_own_lease_id(self, context: Context) -> int:
         """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
@@ -199,8 +232,10 @@ class Holder(Contender):
         self._command_ended.set()
         self._command_ended = None
 
-    async def transfer_to_lease(self, context: Context, lease_id: int) -> None:
+    async def transfer_to_lease(self, context: Context, lease_id: int, is_finished: bool) -> None:
+        """Unless is_finished, a block that is in progress is stopped."""
         async with self._leave_lease(context):
+            self.is_finished = is_finished
             if lease_id == self._lease.id:
                 raise ValueError(f"lease_id is {lease_id}, which is the lock's own lease")
             request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=lease_id)
@@ -274,15 +309,16 @@ class Holder(Contender):
             if stored.token == self.token:
                 self.record_state(stored.state, revision)
                 return None
-            if stored.token and isinstance(request, coordination.CompleteRequest) and request.claim_next:
-                # Only the completion can have created the key again.
-                return stored
-            if await self._is_own_removal(context):
-                return coordination.Contender() if await self._shows_effect(context, request) else None
+            # A worker that was lost is not created again.
+            is_replaced = stored.token and isinstance(request, coordination.CompleteRequest) and request.claim_next
+            if is_replaced or await self._is_own_removal(context):
+                if not await self._shows_effect(context, request, revision):
+                    return None
+                return stored if is_replaced else coordination.Contender()
         raise unknown_outcome from None
 
     async def _shows_effect(
-        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest
+        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest, revision: int
     ) -> bool:
         """Follow the removal of the key by its own lease, in whose name another process can send commands too."""
         return True

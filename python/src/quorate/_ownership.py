@@ -55,7 +55,7 @@ class Ownership(abc.ABC):
         self.released = Flag()
         #: The blocks that are in progress. Their own threads add and remove them.
         self.blocks: list[Block] = []
-        #: Whether a completion is in progress or may have been applied, so that no work is left to stop.
+        #: Whether the work has started its completion or transfer, so that none is left to stop.
         self.is_finished = False
         #: Whether the work is interrupted because its program stops. Any thread may set it.
         self.is_shut_down = False

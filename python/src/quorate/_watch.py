@@ -134,6 +134,23 @@ async def wait_for_event(
     return True
 
 
+async def find_version(
+    connection: Connection, context: Context, key: bytes, since_revision: int, is_match: Callable[[pb.KeyValue], bool]
+) -> bool:
+    """Return whether a matching version of key was written after since_revision and before this call."""
+    current = await connection.read_range(context, pb.RangeRequest(key=key))
+    if current.header.revision == since_revision:
+        return False
+    for stored in current.key_values:
+        if stored.mod_revision <= since_revision or is_match(stored):
+            return stored.mod_revision > since_revision
+    watcher = Watcher(connection, key, b"", since_revision)
+    changes = await watcher.follow_until(
+        context, lambda changes: any(map(is_match, changes)) or watcher.revision >= current.header.revision
+    )
+    return any(map(is_match, changes))
+
+
 def build_cancellation_error(response: pb.WatchResponse) -> RequestError:
     # The reason may be the Go form of a status: "rpc error: code = CODE desc = MESSAGE".
     message = response.cancel_reason.split(" desc = ", 1)[-1]

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from . import _coordination_pb2 as coordination
 from . import _etcd_pb2 as pb
+from ._completion_proof import CompletionProof
 from ._contender import ContenderServices, Departure
 from ._context import Context
 from ._holder import Holder, send_fenced_call
@@ -27,6 +30,8 @@ class Worker(Holder):
         self.claims_next = False
         #: For the job of an iterator, the error of the last completion, if further jobs would get it too.
         self.rejection: RequestError | None = None
+        #: Any thread may set it. At the release, it tells whether the task that iterates the jobs is being canceled.
+        self.is_iteration_canceled: Callable[[], bool] = lambda: False
         self.successor: Worker | None = None
         self._request = request
 
@@ -47,7 +52,8 @@ class Worker(Holder):
             self.job = (await self._send_wait(context)).job
 
     def _is_unused(self, token: int) -> bool:
-        return not self.is_started or self.is_shut_down or self.rejection is not None or token != self.token
+        is_interrupted = self.is_shut_down or self.is_iteration_canceled()
+        return not self.is_started or is_interrupted or self.rejection is not None or token != self.token
 
     def needs_explicit_release(self) -> bool:
         # A completion can have claimed the next item.
@@ -85,13 +91,12 @@ class Worker(Holder):
             self._start_successor(response, coordination.Job(), send_time)
 
     async def _shows_effect(
-        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest
+        self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest, revision: int
     ) -> bool:
         if isinstance(request, coordination.TransferRequest):
             return True
-        read = pb.RangeRequest(key=self.name + b"/items/" + self.job.item.id, keys_only=True)
-        items = (await self.connection.read_range(context, read)).key_values
-        return all(item.create_revision > request.item_revision for item in items)
+        item_key = self.name + b"/items/" + self.job.item.id
+        return await CompletionProof(self.connection, context, request, item_key).is_applied(revision)
 
     def _start_successor(self, stored: coordination.Contender, job: coordination.Job, send_time: float) -> None:
         if not stored.token:

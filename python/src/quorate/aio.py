@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator
 from typing import TypeVar
 
 from ._arguments import convert_timeout
-from ._cancel_scope import CancelScope, active_scopes, stop_blocks
+from ._cancel_scope import CancelScope, active_scopes, enclosing_scopes, get_cancel_count, stop_blocks
 from ._context import limit_timeout
 from ._interface import AsyncInterface, AsyncResource, get_task_id
 from ._runtime import create_future
@@ -26,6 +26,9 @@ from .watch import BaseWatch, Change
 from .work_queue import BaseJob, BaseJobIterator, BaseWorkQueue
 
 __all__ = ["Cache", "Client", "Job", "JobIterator", "Lock", "Session", "Watch", "WorkQueue"]
+
+# The job of a canceled block uses an attempt if its task, its iterator and its client all outlast this many seconds.
+_CANCELED_JOB_RELEASE_DELAY = 2.0
 
 _Session = TypeVar("_Session", bound="Session")
 
@@ -55,7 +58,8 @@ class Session(BaseSession, AsyncResource):
             scopes = [scope for scope in self._list_scopes() if not scope.handles_suspension]
             # Another task, such as that of an asynchronous generator's finalizer, can end a block.
             task_id = get_task_id()
-            next((scope for scope in reversed(scopes) if scope.owner_id == task_id), scopes[-1]).exit_block(error_type)
+            scope = next((scope for scope in reversed(scopes) if scope.owner_id == task_id), scopes[-1])
+            await scope.exit_with_children(error_type)
             if not error_type and self._needs_confirmation():
                 await self._stop_other_blocks(task_id)
                 await self._run_call(self._prepare_request(self._confirm_ownership))
@@ -64,7 +68,10 @@ class Session(BaseSession, AsyncResource):
                 # The garbage collector is closing the coroutine, which can no longer await.
                 self._start_close()
             else:
-                await self.close()
+                await self._close_after_block(error_type)
+
+    async def _close_after_block(self, error_type: type[BaseException] | None) -> None:
+        await self.close()
 
     @contextlib.asynccontextmanager
     async def guard_work(self) -> AsyncIterator[None]:
@@ -87,7 +94,7 @@ class Session(BaseSession, AsyncResource):
             error_type = type(error)
             raise
         finally:
-            scope.exit_block(error_type)
+            await scope.exit_with_children(error_type)
 
     async def wait_until_ended(self, timeout: float | None = None) -> bool:
         """Wait for at most timeout seconds, and return whether the work must stop."""
@@ -97,6 +104,9 @@ class Session(BaseSession, AsyncResource):
             if self.is_valid():
                 await asyncio.wait([stopped], timeout=seconds)
         return stopped.done() or not self.is_valid()
+
+    def _is_called_by_work(self) -> bool:
+        return any(scope in active_scopes and scope.ownership is self._ownership for scope in enclosing_scopes.get())
 
     def _list_scopes(self) -> list[CancelScope]:
         return [block for block in self._ownership.blocks.copy() if isinstance(block, CancelScope)]
@@ -148,7 +158,36 @@ class Watch(BaseWatch, AsyncResource):
 
 
 class Job(BaseJob, Session):
-    pass
+    """If the task that iterates the jobs is canceled in its block, it uses no attempt. A timeout of the job does."""
+
+    #: The task that has received it from an iterator.
+    _iterating_task: asyncio.Task[object] | None = None
+
+    async def _close_after_block(self, error_type: type[BaseException] | None) -> None:
+        """A timeout around the block is a cancellation too, until the task leaves that. So the release is deferred.
+
+        It follows the end of the task, the iterator or the client, the request for the next job, or a timer.
+        """
+        task = asyncio.current_task()
+        is_canceled = error_type is not None and issubclass(error_type, asyncio.CancelledError)
+        if is_canceled and task and self._iterating_task is task and self.is_valid():
+            self._defer_release(task)
+        else:
+            await self.close()
+
+    def _defer_release(self, task: asyncio.Task[object]) -> None:
+        cancel_count = get_cancel_count(task)
+
+        def release_job(_: object = None) -> None:
+            timer.cancel()
+            task.remove_done_callback(release_job)
+            is_unused = task.cancelled()
+            self._worker.is_iteration_canceled = lambda: is_unused
+            self._start_close()
+
+        self._worker.is_iteration_canceled = lambda: task.cancelled() or 0 < cancel_count <= get_cancel_count(task)
+        timer = task.get_loop().call_later(_CANCELED_JOB_RELEASE_DELAY, release_job)
+        task.add_done_callback(release_job)
 
 
 class JobIterator(BaseJobIterator[Job], AsyncResource):
@@ -157,9 +196,11 @@ class JobIterator(BaseJobIterator[Job], AsyncResource):
 
     async def __anext__(self) -> Job:
         try:
-            return await self._run_call(self._prepare_next_job())
+            job = await self._run_call(self._prepare_next_job())
         except ClosedError:
             raise StopAsyncIteration from None
+        job._iterating_task = asyncio.current_task()
+        return job
 
 
 class WorkQueue(BaseWorkQueue[Job, JobIterator], AsyncInterface):

@@ -68,7 +68,8 @@ class BaseHolder(BaseSession):
 
         That closes this object. So does OutcomeUnknownError, after which it is transferred or released.
         """
-        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id))
+        is_finished = self._is_called_by_work()
+        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id, is_finished))
 
 
 class BaseLock(BaseHolder):

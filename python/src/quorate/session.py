@@ -123,6 +123,10 @@ class BaseSession(Resource):
         finally:
             self._stop_listeners.discard(report_stop)
 
+    def _is_called_by_work(self) -> bool:
+        """Return whether the caller can be part of the session's block. A thread does not know its creator."""
+        return True
+
     def _record_exit(self, error: BaseException | None) -> None:
         if isinstance(error, KeyboardInterrupt) or (isinstance(error, SystemExit) and not error.code):
             self._ownership.is_shut_down = True

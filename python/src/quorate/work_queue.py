@@ -148,6 +148,7 @@ class BaseJobIterator(Resource, Generic[_Job]):
         successor = None
         if previous:
             previous.claims_next = False
+            previous.is_iteration_canceled = lambda: False
             previous.request_release(ClosedError("the next job was requested"))
             await previous.wait_for_release(read_clock())
             successor = previous.successor

@@ -1,0 +1,48 @@
+"""Finds the tasks that a task awaits. asyncio has no public interface for that, so private attributes are optional."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+from collections.abc import Callable, Iterable
+from typing import Any
+
+_release_waiter = getattr(asyncio.tasks, "_release_waiter", None)
+# It lasts for one iteration of a loop, in which thousands of blocks can be canceled.
+_indexes_by_loop: dict[asyncio.AbstractEventLoop, dict[object, list[asyncio.Task[Any]]]] = {}
+
+
+def _get_notified_future(done_callback: Callable[..., object]) -> object:
+    """Return the future on which a TaskGroup, or wait_for before Python 3.12, waits for its child, or None."""
+    if isinstance(done_callback, functools.partial) and done_callback.func is _release_waiter:
+        return done_callback.args[0]
+    return getattr(getattr(done_callback, "__self__", None), "_on_completed_fut", None)
+
+
+def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
+    """Return the tasks of the running loop by the futures that their end notifies."""
+    loop = asyncio.get_running_loop()
+    if loop not in _indexes_by_loop:
+        index = _indexes_by_loop[loop] = {}
+        loop.call_soon(_indexes_by_loop.pop, loop)
+        for task in asyncio.all_tasks():
+            for callback, _ in getattr(task, "_callbacks", None) or ():
+                index.setdefault(_get_notified_future(callback), []).append(task)
+    return _indexes_by_loop[loop]
+
+
+def find_awaited_tasks(parents: Iterable[asyncio.Task[Any]]) -> set[asyncio.Task[Any]]:
+    """Return the tasks that parents await at any depth: directly, or through gather, wait_for or a TaskGroup's exit.
+
+    asyncio forwards at least one cancellation to each of them. That excludes the tasks of shield and wait.
+    """
+    children_by_future = _index_children()
+    pending: list[object] = [getattr(parent, "_fut_waiter", None) for parent in parents]
+    visited: set[object] = {None}
+    while pending:
+        if (future := pending.pop()) not in visited:
+            visited.add(future)
+            pending.append(getattr(future, "_fut_waiter", None))
+            pending += getattr(future, "_children", ())
+            pending += children_by_future.get(future, ())
+    return {future for future in visited if isinstance(future, asyncio.Task)}
