@@ -12,10 +12,27 @@ The file also has the last value of `--cluster-id`. A new value is the explicit 
 
 | Place of the file | Result |
 |---|---|
-| Beside the session file | Lost at a reboot, which is when disks get lost too. Kept as the fallback for an unwritable default, as under the units and manifests of 0.5 |
+| Beside the session file | Lost at a reboot, which is when disks get lost too. Kept as the fallback for an unwritable directory, as under the units and manifests of 0.5 |
 | Below `$HOME` | The units hide it, and the image has none. State that nobody sees would also refuse every later throwaway cluster of that user |
 | `quorate-proxy` in the working directory | Chosen. It is where a replica keeps `quorate-data`, and `deploy/` sets an absolute path |
 
 **Cost.** One synced write before the first call in a new cluster, on the first poller. A proxy at the address of a deliberately recreated cluster needs `--cluster-id` once. A new pod of a rack proxy has no file: a Deployment has no volume per pod, so only its flag and its hosts' files protect it. A proxy of 0.5 passes no ID to its successor.
 
 **Tests.** `TestRestartedProxyRefusesEmptyClusterByDefault`, `TestProxyKeepsItsClusterAcrossRestartsAndRestores`, `TestSuccessorInheritsClusterOfReplacedProxy`. `TestUnrelatedClusterIsFollowedOnlyOnRequest` expected a plain restart to follow, and now passes the flag.
+
+## Bugs of that fix
+
+A tester (a model) that wrote none of the code showed the first four, and found the others by reading.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After its directory became read-only, a restarted proxy followed an empty cluster | It read only the file that it could write | It reads both. The fallback file is written only after a failure, and removed by each durable write, so it is the newer one |
+| After a failed `--replace` for another cluster, the old proxy's restart refused its own | The successor saved at its first upstream | Only the process that serves the address writes. That also stops a lingering predecessor |
+| With `--cluster-id A`, a proxy that had followed a restore refused A, and a second restore of A | The saved ID always won | A starting process accepts those once they have the saved cluster's addresses, and none accepts connections for it |
+| A restarted host refused its only running rack proxy after a restore | A rack without a file, or after two restores, reports no move from the host's cluster | Without `--cluster-id`, a starting host follows a proxy of a restored cluster if all other addresses are gone |
+| The image did not start as another user | An unwritable explicit directory was fatal | It is a warning, unless the directory cannot be created |
+| A restart forgot a move to the standby site | The site was not saved | It is saved. Otherwise the third fix would accept the first site's former cluster when that returns |
+
+A host still waits if its other rack proxy is frozen, or if it has `--cluster-id`: the running rack could belong to a copy, beside the real cluster.
+
+**Tests.** Those of `internal/proxy/cluster_memory_test.go`, `TestRestartedProxyLeavesAbandonedRestoreOnlyAsConfigured`, `TestStartingHostFollowsItsLastRackWithoutSavedState`.

@@ -12,6 +12,8 @@
 
 **Cost.** Each write of such a client delays the proxy's other reads and writes by its two PINGs, up to 3 s. Renewals do not wait.
 
+A tester (a model) that wrote none of the code measured that cost. Beside one writer with 600 ms of delay, the others' longest call rose from 106 ms to 1.2 s (`TestKnownIssueSlowWriterDelaysOtherWorkers`). The fix stays, because an overwritten value is worse. With 1 s of delay or more, `--replace` can refuse that writer's put as not executed, as in 0.5 (`TestKnownIssueReplacementRefusesWriteOfVerySlowWorker`).
+
 **What no proxy can do.** An intermediary that answers PINGs, and a library that reports a timeout before it cancels, hide the cancellation. The manual now states both conditions.
 
 **Test.** `TestCanceledWriteOfSlowClientDoesNotFollowLaterWrite`.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,16 +24,20 @@ const stateRetryInterval = 10 * time.Second
 // clusterMemory keeps the savedState of a proxy, so that its next process belongs to the same cluster.
 // See journal/proxy-remembers-cluster.md.
 type clusterMemory struct {
-	// path is "" unless Serve runs the proxy.
-	path   string
+	// paths is zero unless Serve runs the proxy.
+	paths  statePaths
 	logger *slog.Logger
 	// current is never nil. Only the routing replaces it.
 	current atomic.Pointer[savedState]
 	changes rpc.WakeSignal
 
-	// mutex serializes the writes of the file, and guards saved, which is its content.
-	mutex sync.Mutex
-	saved savedState
+	// ownsFiles is false while another process may serve the proxy's address.
+	ownsFiles atomic.Bool
+
+	// mutex serializes the writes of the files, and guards saved, which is the content of the one at savedPath.
+	mutex     sync.Mutex
+	saved     savedState
+	savedPath string
 }
 
 // newClusterMemory selects the cluster with which a process starts. A new value of --cluster-id is the
@@ -46,7 +51,9 @@ func newClusterMemory(options *Options, earlier savedState) *clusterMemory {
 	if !slices.Equal(earlier.Endpoints, options.Endpoints) {
 		earlier.Endpoints = options.Endpoints
 		earlier.MemberAddresses = nil
+		earlier.IsAtStandbySite = false
 	}
+	earlier.IsAtStandbySite = earlier.IsAtStandbySite && len(options.StandbyEndpoints) > 0
 	m := &clusterMemory{logger: options.Logger, changes: rpc.NewWakeSignal()}
 	m.current.Store(&earlier)
 	return m
@@ -54,8 +61,8 @@ func newClusterMemory(options *Options, earlier savedState) *clusterMemory {
 
 // loadClusterMemory prefers inherited, which is from a running predecessor, to the file of the proxy at address.
 func loadClusterMemory(config *Config, address net.Addr, inherited clusterIDs) (*clusterMemory, error) {
-	path := config.getStatePath(address)
-	saved, err := readStateFile(path)
+	paths := config.getStatePaths(address)
+	saved, path, err := paths.readState()
 	if err != nil && config.ClusterID == 0 && inherited.ClusterID == 0 {
 		return nil, fmt.Errorf("read this proxy's cluster from %s: %w; name it with --cluster-id", path, err)
 	}
@@ -64,10 +71,24 @@ func loadClusterMemory(config *Config, address net.Addr, inherited clusterIDs) (
 		earlier = savedState{clusterIDs: inherited}
 	}
 	m := newClusterMemory(&config.Options, earlier)
-	m.path = path
-	m.saved = saved
+	m.paths = paths
+	if saved.ClusterID != 0 && saved.ClusterID == m.current.Load().ClusterID {
+		config.Logger.Info("starting with the saved cluster", "clusterID", fmt.Sprintf("%x", saved.ClusterID), "path", path)
+	}
 	return m, nil
 }
+
+// acquireFiles saves the state from now on. It reads the files again, because a predecessor may have written them.
+func (m *clusterMemory) acquireFiles() {
+	m.mutex.Lock()
+	m.saved, m.savedPath, _ = m.paths.readState() // An unreadable file is overwritten.
+	m.ownsFiles.Store(true)
+	m.mutex.Unlock()
+	m.saveState()
+}
+
+// releaseFiles leaves the files to the next process. It does not wait for a write, whose disk may be stalled.
+func (m *clusterMemory) releaseFiles() { m.ownsFiles.Store(false) }
 
 // recordRouter precedes the use of the router's upstreams. It blocks until a new cluster is saved, because no client
 // may see one that the next process would not know.
@@ -80,13 +101,15 @@ func (m *clusterMemory) recordRouter(router *route.Router) {
 		memberAddresses = router.Status.MemberAddresses
 	}
 	previous := m.current.Load()
-	if previous.ClusterID == router.ClusterID && slices.Equal(previous.MemberAddresses, memberAddresses) {
+	if previous.ClusterID == router.ClusterID && previous.IsAtStandbySite == router.IsAtStandbySite() &&
+		slices.Equal(previous.MemberAddresses, memberAddresses) {
 		return
 	}
 	next := *previous
 	next.ClusterID = router.ClusterID
 	next.FormerClusterID = router.FormerClusterID
 	next.MemberAddresses = memberAddresses
+	next.IsAtStandbySite = router.IsAtStandbySite()
 	m.current.Store(&next)
 	if previous.ClusterID != next.ClusterID {
 		m.saveState()
@@ -95,27 +118,35 @@ func (m *clusterMemory) recordRouter(router *route.Router) {
 	}
 }
 
-// saveState does nothing if the file is current. A failure stops no call, and maintainFile tries again.
+// saveState does nothing if the durable file is current. A failure stops no call, and maintainFile tries again.
 func (m *clusterMemory) saveState() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := *m.current.Load()
-	if m.path == "" || state.ClusterID == 0 || reflect.DeepEqual(state, m.saved) {
+	isSaved := reflect.DeepEqual(state, m.saved)
+	if !m.ownsFiles.Load() || state.ClusterID == 0 || isSaved && m.savedPath == m.paths.durablePath {
 		return
 	}
-	if err := writeStateFile(m.path, state); err != nil {
-		m.logger.Error("cannot save this proxy's cluster, so a restart may accept another", "path", m.path, "error", err)
+	durableErr := m.paths.writeDurableState(state)
+	if durableErr == nil {
+		m.saved, m.savedPath = state, m.paths.durablePath
+	}
+	if durableErr == nil || isSaved {
 		return
 	}
-	m.saved = state
+	if err := writeStateFile(m.paths.volatilePath, state); err != nil {
+		m.logger.Error("cannot save this proxy's cluster, so a restart may accept another", "error", errors.Join(durableErr, err))
+		return
+	}
+	m.saved, m.savedPath = state, m.paths.volatilePath
+	m.logger.Warn("cannot write --state-dir, so a reboot may make this proxy accept another cluster",
+		"fallbackPath", m.savedPath, "error", durableErr)
 }
 
-// maintainFile saves the members until ctx ends, unless the file belongs to a successor.
-func (m *clusterMemory) maintainFile(ctx context.Context, successorCount *atomic.Int32) {
+// maintainFile saves the members until ctx ends.
+func (m *clusterMemory) maintainFile(ctx context.Context) {
 	for ctx.Err() == nil {
-		if successorCount.Load() == 0 {
-			m.saveState()
-		}
+		m.saveState()
 		select {
 		case <-m.changes:
 		case <-time.After(stateRetryInterval):

@@ -142,16 +142,19 @@
 // restored from its own, and only if most of --endpoints or most of the last known members lead to the new one, its own
 // does not answer, and the new one has more of the known addresses than still accept connections for its own. Half of
 // --endpoints suffice if they are proxies that have made the same change. One such proxy suffices for a process that has
-// not reached its own cluster in 2 s since its start. A waiting call or an open stream that names another cluster, as those of
+// not reached its own cluster in 2 s since its start. Without --cluster-id, so does any proxy of a restored cluster, if no other
+// address accepts connections for its own. A waiting call or an open stream that names another cluster, as those of
 // Quorate's packages then do, is refused.
 //
 // It refuses any other cluster, and its own after a rollback. Its calls then fail with Unavailable, and their text and
 // its log give the reason. That protects etcd's clients too, which check nothing themselves.
 //
 // Before it uses a cluster, a proxy saves its ID in --state-dir, in a file that is named after the listener's address.
-// The next process starts from there, or from the ID that --replace passes to it. It also tries the saved members, unless
-// --endpoints has changed. A new value of --cluster-id replaces the saved cluster, and an unchanged one does not. If the
-// default directory is not writable, the file is beside the session file, and lasts until a reboot.
+// The next process starts from there, or from the ID that --replace passes to it. It also keeps the saved members and site, unless
+// --endpoints has changed. A new value of --cluster-id replaces the saved cluster. With an unchanged one, a process that
+// has not reached the saved cluster also accepts the named one or another restore of it, by the rules above, at the
+// same site, and only if no known address accepts connections for the saved one. If the directory is not writable,
+// changes go to a file beside the session file, which lasts until a reboot. A successor writes only once it takes over.
 //
 // # Failures
 //
@@ -200,7 +203,7 @@
 // From 2 s into an outage, a proxy sends each serializable Range or Txn to any endpoint that has its cluster and the
 // writes that it has acknowledged. The response may have 4 MiB. The read fails like any other if it follows a write
 // whose outcome is unknown, if its user has made no read or write through this process, or if the replica runs release
-// 0.4.
+// 0.4. A range of a lock's contenders can precede the grant of a group that such a put of another name causes.
 //
 // # Replacement
 //

@@ -189,7 +189,7 @@ func (p *Proxy) Run(ctx context.Context) {
 		waitGroup.Go(func() { p.identity.maintainToken(ctx) })
 	}
 	// A write to a stalled disk must not delay the exit.
-	go p.memory.maintainFile(ctx, &p.successorCount)
+	go p.memory.maintainFile(ctx)
 	p.maintainEndpoints(ctx)
 }
 

@@ -43,7 +43,7 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 	r.router = route.New(now, r, route.Options{
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
 		Random: rand.New(rand.NewPCG(seed, 0)), ClusterID: cmp.Or(saved.ClusterID, p.options.ClusterID),
-		FormerClusterID: saved.FormerClusterID,
+		FormerClusterID: saved.FormerClusterID, ConfiguredClusterID: p.options.ClusterID, IsAtStandbySite: saved.IsAtStandbySite,
 	})
 	r.startConnection = func(
 		target route.Endpoint, isNeeded statusFilter, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error),

@@ -76,6 +76,9 @@ func Serve(ctx context.Context, config Config) error {
 	if config.memory, err = loadClusterMemory(&config, listeners.client.Addr(), listeners.inheritedIDs); err != nil {
 		return err
 	}
+	if listeners.predecessor == nil {
+		config.memory.acquireFiles()
+	}
 	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {
 		return err
 	}
@@ -121,6 +124,7 @@ func Serve(ctx context.Context, config Config) error {
 		if err := p.waitUntilReady(ctx); err != nil {
 			return err
 		}
+		config.memory.acquireFiles()
 		listeners.takeOver(&config)
 	}
 	getHealthServer().SetHandler(handler, allowedHosts)
@@ -139,6 +143,10 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	removeSecretFile := p.superviseLockCalls()
 	if listeners.waitForPredecessor(ctx) {
 		p.inheritWrites(listeners.predecessor != nil)
+		if listeners.predecessor != nil {
+			// It could write the files until the takeover.
+			p.memory.acquireFiles()
+		}
 		go func() {
 			if successor := listeners.waitForSuccessor(config, &p.successorCount); successor != nil {
 				successors <- successor
@@ -159,10 +167,12 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	case successor := <-successors:
 		stopWaiting()
 		stopDrain()
+		p.memory.releaseFiles()
 		p.handOver(ctx, server, successor, config.LingerDuration)
 	case <-drainCtx.Done():
 	}
 	p.successorCount.Add(1)
+	p.memory.releaseFiles()
 	p.locks.BeginDrain()
 	// A proxy can start as soon as the client listener is closed, and then needs the control socket too.
 	closeListeners(listeners.control)

@@ -13,7 +13,6 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/proxy/route"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -63,21 +62,20 @@ func (c *forwardedCall) tryStaleRead(flushQueue *rpc.FlushQueue) (isStarted bool
 		return false
 	}
 	c.hasTriedStaleRead = true
-	c.conflictCount = 0
-	c.indirectCount = c.findIndirectConflict()
 	c.returnCredit(flushQueue)
 	go c.runStaleRead(method, flushQueue.GetExecutor())
 	return true
 }
 
 // findMinRevision returns the revision of the writes that the first proxy has acknowledged.
-// isOrdered is false if a write that can change the result of c may still take effect.
+// isOrdered is false if a write that can change the result of c may still take effect. A group's grant does not count,
+// because one unanswered put would otherwise fail most lists until a quorum returns.
 func (c *forwardedCall) findMinRevision() (minRevision int64, isOrdered bool) {
 	p := c.proxy
 	if c.client.HasMetadata(wire.ProxiedMetadataKey) {
 		return wire.GetMinRevision(c.client)
 	}
-	if p.order.hasCalls() || p.session.FindConflict(c.GetRequest()) != 0 || !p.readFences.hasPassed(c.caller.Token) {
+	if p.order.hasCalls() || p.session.FindDirectConflict(c.GetRequest()) != 0 || !p.readFences.hasPassed(c.caller.Token) {
 		return 0, false
 	}
 	return p.session.GetWriteRevision(), p.session.HasWriteRevision()
@@ -91,10 +89,10 @@ func (c *forwardedCall) runStaleRead(method *rpc.Method, executor rpc.Executor) 
 	var flushQueue rpc.FlushQueue
 	defer flushQueue.Flush()
 	switch {
-	case err == nil && (c.indirectCount == 0 || !batchrpc.ListsContender(response)):
+	case err == nil:
 		c.client.(rpc.Call).Reply(&flushQueue, response)
 		c.releaseCall(&flushQueue)
-	case err == nil || isUnanswered(err):
+	case isUnanswered(err):
 		c.releaseDedicatedCost()
 		executor.Post(rpc.FlusherFunc(c.admitCall))
 	default:

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"quorate/internal/storage/vfs"
 )
 
@@ -25,6 +27,8 @@ type savedState struct {
 	// MemberAddresses are the members that the proxy has discovered through Endpoints.
 	Endpoints       []string `json:"endpoints"`
 	MemberAddresses []string `json:"member_addresses"`
+	// IsAtStandbySite is that of route.Router.
+	IsAtStandbySite bool `json:"is_at_standby_site"`
 }
 
 // clusterIDs is the part of savedState that --replace also passes to the successor.
@@ -36,47 +40,80 @@ type clusterIDs struct {
 	ConfiguredClusterID uint64 `json:"configured_cluster_id,string"`
 }
 
-// createStateDirectory must precede a change of the umask. It clears the default c.StateDirectory if that is unusable.
+// createStateDirectory must precede a change of the umask. A directory that is only unwritable is no error,
+// because a proxy must also start after a disk error, or as another user than its image expects.
 func (c *Config) createStateDirectory() error {
-	directory := cmp.Or(c.StateDirectory, DefaultStateDirectory)
-	err := vfs.OS.MakeDirectory(directory)
-	if err == nil {
-		const writeAndSearch = 0o3
-		err = syscall.Access(directory, writeAndSearch)
+	if c.StateDirectory == "" {
+		c.StateDirectory = DefaultStateDirectory
+		_ = vfs.OS.MakeDirectory(c.StateDirectory) // The first write reports a failure.
+		return nil
 	}
-	switch {
-	case err == nil:
-		c.StateDirectory = directory
-	case c.StateDirectory != "":
-		return fmt.Errorf("--state-dir %s is not a writable directory: %w", directory, err)
-	default:
-		c.Logger.Warn("cannot write the default --state-dir, so a reboot makes this proxy accept any cluster",
-			"path", directory, "error", err)
+	err := vfs.OS.MakeDirectory(c.StateDirectory)
+	if info, statErr := os.Stat(c.StateDirectory); err != nil && (statErr != nil || !info.IsDir()) {
+		return fmt.Errorf("--state-dir %s is not a directory: %w", c.StateDirectory, err)
 	}
 	return nil
 }
 
-// getStatePath names the file after the listener's address, so that proxies can share a directory.
-func (c *Config) getStatePath(address net.Addr) string {
-	if c.StateDirectory == "" {
-		return strings.TrimSuffix(c.getRecordPath(), ".session") + ".json"
-	}
+// statePaths are the two locations of a savedState. The volatile file is on tmpfs. It is written only if the durable
+// one cannot be, and is removed by each write of that one, so it is the newer one whenever it exists.
+type statePaths struct{ durablePath, volatilePath string }
+
+// getStatePaths names the files after the listener's address, so that proxies can share a directory.
+func (c *Config) getStatePaths(address net.Addr) statePaths {
 	name := url.QueryEscape(cmp.Or(c.SocketPath, address.String()))
 	// The limit of a file name is 255 bytes.
 	const maxNameBytes = 200
-	return filepath.Join(c.StateDirectory, name[max(len(name)-maxNameBytes, 0):]+".json")
+	return statePaths{
+		durablePath:  filepath.Join(c.StateDirectory, name[max(len(name)-maxNameBytes, 0):]+".json"),
+		volatilePath: strings.TrimSuffix(c.getRecordPath(), ".session") + ".json",
+	}
+}
+
+// readState returns the newer state and the path of its file. The state is zero if neither file exists.
+func (p statePaths) readState() (state savedState, path string, err error) {
+	if state, err = readStateFile(p.volatilePath); err != nil || state.ClusterID != 0 {
+		return state, p.volatilePath, err
+	}
+	if isClosedToUser(filepath.Dir(p.durablePath)) {
+		return state, p.durablePath, nil
+	}
+	state, err = readStateFile(p.durablePath)
+	return state, p.durablePath, err
+}
+
+// isClosedToUser reports whether other users' permissions keep this one from directory, which thus has no file of its own.
+func isClosedToUser(directory string) bool {
+	info, err := os.Stat(directory)
+	if err != nil {
+		return errors.Is(err, fs.ErrPermission)
+	}
+	return getOwner(info) != os.Geteuid() && errors.Is(unix.Access(directory, unix.X_OK), fs.ErrPermission)
+}
+
+func getOwner(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
+// writeDurableState leaves no volatile file, unless it returns an error.
+func (p statePaths) writeDurableState(state savedState) error {
+	if err := writeStateFile(p.durablePath, state); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(p.volatilePath); err == nil {
+		return os.Remove(p.volatilePath)
+	}
+	return nil
 }
 
 // readStateFile returns the zero state if path does not exist.
 func readStateFile(path string) (state savedState, err error) {
 	info, err := os.Lstat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return state, nil
 	} else if err != nil {
 		return state, err
 	}
 	// Every user can create the file in /dev/shm.
-	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
+	if owner := getOwner(info); owner != os.Geteuid() && owner != 0 {
 		return state, fmt.Errorf("the file has owner %d, expected %d", owner, os.Geteuid())
 	}
 	content, err := os.ReadFile(path)

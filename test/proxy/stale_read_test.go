@@ -18,6 +18,8 @@ func TestSerializableReadNeedsNoQuorum(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{}), newContext(t)
 	rack := c.StartProxy("--rebalance-interval", "1h")
+	// The key has the form of a contender.
+	testutil.RequireResult(c.NewClient().Put(ctx, "hosts/12", ""))(t)
 	var clients []pb.KVClient
 	for _, proxy := range []*cluster.Endpoint{rack, c.StartProxyTo([]string{rack.ClientAddress})} {
 		kv := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress))
@@ -45,7 +47,17 @@ func TestSerializableReadNeedsNoQuorum(t *testing.T) {
 			t.Errorf("through %d proxies, the read returned %v and %v, expected the key", index+1, response, err)
 		}
 	}
-	for _, read := range []*pb.RangeRequest{{Key: []byte("key")}, {Key: []byte("undecided"), Serializable: true}} {
+	for _, list := range []*pb.RangeRequest{
+		{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 1}, {Key: []byte("k"), RangeEnd: []byte("l"), CountOnly: true},
+		{Key: []byte("hosts/"), RangeEnd: []byte("hosts0")},
+	} {
+		list.Serializable = true
+		if response, err := clients[1].Range(ctx, list); err != nil || response.Count != 1 {
+			t.Errorf("%v returned %v and %v, expected one key", list, response, err)
+		}
+	}
+	undecidedList := &pb.RangeRequest{Key: []byte("u"), RangeEnd: []byte("v"), Limit: 1, Serializable: true}
+	for _, read := range []*pb.RangeRequest{{Key: []byte("key")}, {Key: []byte("undecided"), Serializable: true}, undecidedList} {
 		if _, err := clients[1].Range(ctx, read); status.Code(err) != codes.Unavailable {
 			t.Errorf("%v returned %v, expected Unavailable", read, err)
 		}

@@ -38,9 +38,11 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 		r.moveToSite(u.endpointState)
 		return nil
 	case r.ClusterID == 0:
+	case r.canReturnToConfiguredCluster(u, status):
 	case u.clusterID == r.FormerClusterID:
 		return fmt.Errorf("the upstream belongs to cluster %x, which cluster %x has replaced; "+
-			"stop its replicas, because both clusters grant the same locks", u.clusterID, r.ClusterID)
+			"stop its replicas, because both clusters grant the same locks; if cluster %[2]x has ended for good, "+
+			"stop this proxy and delete its file in --state-dir", u.clusterID, r.ClusterID)
 	case !slices.Contains(status.AncestorIDs, r.ClusterID):
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x or one that was restored from it; "+
 			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
@@ -56,6 +58,18 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 	r.ClusterID = u.clusterID
 	r.rollback = nil
 	return nil
+}
+
+// canReturnToConfiguredCluster reports whether the restore that an earlier process followed was abandoned for the
+// cluster of u, which --cluster-id permits: the configured one, or another restore of it. No known address at any site
+// may still accept connections for the saved cluster.
+func (r *Router) canReturnToConfiguredCluster(u *Upstream, status *batchrpc.Status) bool {
+	configuredID := r.options.ConfiguredClusterID
+	isPermitted := u.clusterID == configuredID || slices.Contains(status.AncestorIDs, configuredID)
+	if configuredID == 0 || configuredID == r.ClusterID || r.Status != nil || !isPermitted || r.isAtOtherSite(u.endpointState) {
+		return false
+	}
+	return !r.hasSurvivor(u.clusterID) && r.isClusterReplaced(status)
 }
 
 // removeOtherUpstreams keeps those that are still being connected, which checkCluster will see.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -159,6 +160,68 @@ func TestStartingHostFollowsRackBesideFrozenOneOnlyIfThatRackHasMoved(t *testing
 		w.runFor(time.Minute)
 		if p.ClusterID != expectedID {
 			t.Errorf("with FormerClusterID %d, the host has cluster %d, expected %d", formerID, p.ClusterID, expectedID)
+		}
+	}
+}
+
+// startRouter adds a proxy that has an endpoint for each server, and has reached none yet.
+func (w *world) startRouter(options Options, standbyIndexes ...int) *simulatedProxy {
+	options.RebalanceInterval, options.ReadStreamCount, options.Random = time.Second, 1, w.random
+	p := &simulatedProxy{world: w}
+	p.Router = New(w.now, p, options)
+	var endpoints []Endpoint
+	for index := range w.servers {
+		name := strconv.Itoa(index)
+		endpoints = append(endpoints, Endpoint{Name: name, Address: name, IsStandbySite: slices.Contains(standbyIndexes, index)})
+	}
+	p.SetEndpoints(endpoints)
+	w.proxies = append(w.proxies, p)
+	return p
+}
+
+func TestStartingHostFollowsItsLastRackWithoutSavedState(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		upstream                 batchrpc.Status
+		configuredID, expectedID uint64
+	}{
+		"restored":  {batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}}, 0, 2},
+		"unrelated": {batchrpc.Status{Tier: batchrpc.ReplicaTier + 1}, 0, 1},
+		"replica":   {batchrpc.Status{Tier: batchrpc.ReplicaTier, AncestorIDs: []uint64{1}}, 0, 1},
+		"flag":      {batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}}, 1, 1},
+	} {
+		w := newWorld(t, 2, 0, "")
+		scenario.upstream.Header.ClusterID = 2
+		w.servers[0].status, w.servers[1].status = scenario.upstream, batchrpc.Status{}
+		p := w.startRouter(Options{ClusterID: 1, ConfiguredClusterID: scenario.configuredID})
+		if w.runFor(time.Minute); p.ClusterID != scenario.expectedID {
+			t.Errorf("%s: the host has cluster %d, expected %d", name, p.ClusterID, scenario.expectedID)
+		}
+	}
+}
+
+// An earlier process has followed the restore of cluster 1 as cluster 2. The first two servers have clusterID.
+func TestRestartedProxyLeavesAbandonedRestoreOnlyAsConfigured(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		clusterID, ancestorID, configuredID, expectedID uint64
+		hasSurvivor, isAtStandbySite                    bool
+	}{
+		"original":           {clusterID: 1, configuredID: 1, expectedID: 1},
+		"second restore":     {clusterID: 3, ancestorID: 1, configuredID: 1, expectedID: 3},
+		"unrelated":          {clusterID: 3, ancestorID: 4, configuredID: 1, expectedID: 2},
+		"no flag":            {clusterID: 1, expectedID: 2},
+		"frozen survivor":    {clusterID: 1, configuredID: 1, hasSurvivor: true, expectedID: 2},
+		"return of the site": {clusterID: 1, configuredID: 1, isAtStandbySite: true, expectedID: 2},
+	} {
+		w := newWorld(t, 3, 0, "")
+		for _, s := range w.servers[:2] {
+			s.status.Header.ClusterID, s.status.AncestorIDs = scenario.clusterID, []uint64{scenario.ancestorID}
+		}
+		w.servers[2].status, w.servers[2].isDead = batchrpc.Status{}, scenario.hasSurvivor
+		p := w.startRouter(Options{
+			ClusterID: 2, FormerClusterID: 1, ConfiguredClusterID: scenario.configuredID, IsAtStandbySite: scenario.isAtStandbySite,
+		}, 2)
+		if w.runFor(time.Minute); p.ClusterID != scenario.expectedID {
+			t.Errorf("%s: the proxy has cluster %d, expected %d", name, p.ClusterID, scenario.expectedID)
 		}
 	}
 }

@@ -105,13 +105,22 @@ func (c *replacementCount) addEndpoint(isReplaced bool) {
 
 func (c *replacementCount) hasMajority() bool { return 2*c.replacedCount > c.totalCount }
 
+// hasSurvivor reports whether an endpoint of any site that does not lead to newClusterID may still lead to the known cluster.
+func (r *Router) hasSurvivor(newClusterID uint64) bool {
+	return slices.ContainsFunc(r.endpoints, func(e *endpointState) bool { return e.clusterID != newClusterID && !e.isGone })
+}
+
 // isClusterReplaced tells a restore, which takes over the configured endpoints or the members' addresses while the known
 // cluster is gone, from a restored copy at a few of those addresses. Moving to that one would give locks two holders.
 func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	hasUpstreamMoved := status.FormerClusterID == r.ClusterID
-	if hasUpstreamMoved && r.Status == nil && r.Outage >= replacementOutage {
-		// This process has never reached the known cluster, and the upstream has left it by the rules below.
-		return true
+	if r.Status == nil && r.Outage >= replacementOutage {
+		// This process has never reached the known cluster. It trusts a proxy that has left that cluster by the rules below.
+		// One without saved state cannot report that, and is trusted only as the last upstream, and without --cluster-id.
+		isLastProxy := status.Tier != batchrpc.ReplicaTier && !r.hasSurvivor(status.Header.ClusterID)
+		if hasUpstreamMoved || isLastProxy && r.options.ConfiguredClusterID == 0 {
+			return true
+		}
 	}
 	// Spares replace members, so the configured addresses may be out of date.
 	var configured, members, known replacementCount

@@ -39,6 +39,10 @@ type Network interface {
 type Options struct {
 	// ClusterID and FormerClusterID are the initial ones of the Router.
 	ClusterID, FormerClusterID uint64
+	// ConfiguredClusterID is --cluster-id, or 0. ClusterID may be a restore of it that an earlier process has followed.
+	ConfiguredClusterID uint64
+	// IsAtStandbySite is the Endpoint.IsStandbySite of the site at which an earlier process has found ClusterID.
+	IsAtStandbySite bool
 	// Zone is preferred for reads, unless it is empty.
 	Zone string
 	// RebalanceInterval is the mean time between comparisons of the active upstream's load with that of another.
@@ -112,7 +116,7 @@ type Router struct {
 func New(now time.Duration, network Network, options Options) *Router {
 	return &Router{
 		ClusterID: options.ClusterID, FormerClusterID: options.FormerClusterID, options: options, network: network,
-		now: now, stepTime: now, rebalancer: rebalancer{rateTime: now},
+		isAtStandbySite: options.IsAtStandbySite, now: now, stepTime: now, rebalancer: rebalancer{rateTime: now},
 	}
 }
 

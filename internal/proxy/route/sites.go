@@ -3,6 +3,9 @@ package route
 // A proxy may know the addresses of two sites. It uses those of the site at which it last found its cluster,
 // and tries the others only in an outage that is longer than an election.
 
+// IsAtStandbySite is the Endpoint.IsStandbySite of the proxy's own site.
+func (r *Router) IsAtStandbySite() bool { return r.isAtStandbySite }
+
 // isAtOtherSite is false for a discovered address, which is that of a member.
 func (r *Router) isAtOtherSite(e *endpointState) bool {
 	return !e.IsDiscovered && e.IsStandbySite != r.isAtStandbySite

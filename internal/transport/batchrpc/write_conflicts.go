@@ -151,7 +151,14 @@ func (c *conflictIndex) recordWrite(request *Request, count uint64) writeFootpri
 // FindConflict returns the number of writes up to the latest one that can still change the result of read, or 0.
 // Any request other than a KindRange or a KindReadTxn conflicts with every write. For a KindRange with
 // a range end, FindIndirectConflict applies too.
-func (s *Session) FindConflict(read Request) (writeCount uint64) {
+func (s *Session) FindConflict(read Request) (writeCount uint64) { return s.findConflict(read, false) }
+
+// FindDirectConflict is FindConflict without the grants that a put causes under other names.
+func (s *Session) FindDirectConflict(read Request) (writeCount uint64) {
+	return s.findConflict(read, true)
+}
+
+func (s *Session) findConflict(read Request, omitsIndirect bool) (writeCount uint64) {
 	if !s.HasUnsettledWrite() {
 		return 0
 	}
@@ -160,13 +167,13 @@ func (s *Session) FindConflict(read Request) (writeCount uint64) {
 	case KindRange:
 		var request wire.RangeRequest
 		if request.Decode(read.Body) == nil {
-			writeCount = s.findRangeConflict(request.Key, request.End, request.Revision, isCompleteRange(&request))
+			writeCount = s.findRangeConflict(request.Key, request.End, request.Revision, omitsIndirect || isCompleteRange(&request))
 		}
 	case KindReadTxn:
 		txn := txnPool.Get().(*wire.TxnRequest)
 		defer txnPool.Put(txn)
 		if txn.Decode(read.Body) == nil {
-			writeCount = s.findTxnConflict(txn)
+			writeCount = s.findTxnConflict(txn, omitsIndirect)
 		}
 	default:
 	}
@@ -176,29 +183,28 @@ func (s *Session) FindConflict(read Request) (writeCount uint64) {
 	return writeCount
 }
 
-func (s *Session) findTxnConflict(txn *wire.TxnRequest) (writeCount uint64) {
+func (s *Session) findTxnConflict(txn *wire.TxnRequest, omitsIndirect bool) (writeCount uint64) {
 	for index := range txn.Compares {
-		writeCount = max(writeCount, s.findRangeConflict(txn.Compares[index].Key, txn.Compares[index].End, 0, false))
+		writeCount = max(writeCount, s.findRangeConflict(txn.Compares[index].Key, txn.Compares[index].End, 0, omitsIndirect))
 	}
 	for _, branch := range txn.GetBranches() {
 		for index := range branch {
 			if operation := &branch[index]; operation.Kind == wire.OperationTxn {
-				writeCount = max(writeCount, s.findTxnConflict(operation.Txn))
+				writeCount = max(writeCount, s.findTxnConflict(operation.Txn, omitsIndirect))
 			} else if read := &operation.Range; operation.Kind == wire.OperationRange {
-				writeCount = max(writeCount, s.findRangeConflict(read.Key, read.End, read.Revision, false))
+				writeCount = max(writeCount, s.findRangeConflict(read.Key, read.End, read.Revision, omitsIndirect))
 			}
 		}
 	}
 	return writeCount
 }
 
-// findRangeConflict omits indirect conflicts if isComplete, which means that the response will reveal them.
-func (s *Session) findRangeConflict(key, end []byte, revision int64, isComplete bool) (writeCount uint64) {
+func (s *Session) findRangeConflict(key, end []byte, revision int64, omitsIndirect bool) (writeCount uint64) {
 	switch {
 	case revision > 0:
 		// Any write can create that revision, and a compaction can remove it.
 		return s.startedCount.Load()
-	case len(end) > 0 && isComplete:
+	case len(end) > 0 && omitsIndirect:
 		return s.scanWrites(key, end)
 	case len(end) > 0 || isCoordinationKey(key):
 		return s.conflicts.anyKeyCount.Load()
