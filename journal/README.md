@@ -263,9 +263,11 @@ This directory records why Quorate is built as it is. Figures are those of the c
 
 | Entry | Bug |
 |---|---|
+| [barrier-open-put](barrier-open-put.md) | Waiters missed a barrier that a put had opened |
 | [barrier-reset](barrier-reset.md) | A late arrival opened a barrier early after a reset |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
 | [commands-sent-twice](commands-sent-twice.md) | Which commands can be sent twice |
+| [completion-proof](completion-proof.md) | A successor's completion was taken for a lost one |
 | [completion-revision](completion-revision.md) | Complete returned the revision of the next claim |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
 | [data-key-as-duplicate](data-key-as-duplicate.md) | Submit took deleted data for a duplicate |
@@ -275,6 +277,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [group-ends-in-parts](group-ends-in-parts.md) | A group of locks ended in parts |
 | [job-output-and-exit-code](job-output-and-exit-code.md) | `queue work` completed a failed job, or stored a part of its output |
 | [large-job-lost-in-failover](large-job-lost-in-failover.md) | A failover lost the response of a job above 8 KiB |
+| [large-job-on-narrow-link](large-job-on-narrow-link.md) | A large job never crossed a narrow link |
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
@@ -292,9 +295,12 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
 | [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
 | [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
+| [observe-after-compaction](observe-after-compaction.md) | `Observe` failed at a failover after a compaction |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
+| [oversized-result](oversized-result.md) | One large result stopped every worker of its queue |
 | [proxies-with-one-name](proxies-with-one-name.md) | A failover failed a write after another proxy of the machine had started |
 | [read-after-group-grant](read-after-group-grant.md) | A range preceded the grant that a timed-out put caused |
+| [rebound-lease](rebound-lease.md) | `BindLease` had no effect on a lease whose ID was granted again |
 | [recovery-command-mistakes](recovery-command-mistakes.md) | Three mistakes of the recovery tools |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
@@ -310,6 +316,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [try-lock-before-marker-deletion](try-lock-before-marker-deletion.md) | A lock was granted beside a try-lock that preceded its last write |
 | [verify-first-auth-hash](verify-first-auth-hash.md) | With auth, `archive verify` skipped the first hash of each auth version |
 | [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
+| [waiters-before-auth](waiters-before-auth.md) | After `auth enable`, a failover left an election without a leader |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [wrong-lock-responses](wrong-lock-responses.md) | Three wrong responses of lock calls |
 
@@ -332,6 +339,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
 | [command-without-epoch](command-without-epoch.md) | A timed-out `Proclaim` overwrote a later one |
 | [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
+| [merged-list-starvation](merged-list-starvation.md) | A merged list never finished while identical ones timed out |
 | [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
 | [proxy-after-restore-and-replacements](proxy-after-restore-and-replacements.md) | Proxies refused a restored cluster for good |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
@@ -411,6 +419,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
 | [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
 | [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
+| [listing-page-token](listing-page-token.md) | Page tokens revealed the keys of unreadable locks |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
 | [password-proof](password-proof.md) | A restart ended the sessions of password users |
 | [peer-user-check](peer-user-check.md) | The user check of a plaintext peer port failed open |
@@ -432,6 +441,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | Entry | Bug |
 |---|---|
 | [asyncio-absorbed-cancellation](asyncio-absorbed-cancellation.md) | An asyncio block worked on after an absorbed cancellation |
+| [asyncio-child-tasks](asyncio-child-tasks.md) | An asyncio block's child task worked on without its lock |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
@@ -451,6 +461,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
 | [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |
+| [python-canceled-worker](python-canceled-worker.md) | Canceling a Python worker used an attempt |
 | [python-change-order](python-change-order.md) | Python's Change listed one key as written and deleted |
 | [python-close-beside-holder](python-close-beside-holder.md) | Closing a Python client released a lock under another task |
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
@@ -461,9 +472,11 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
 | [python-nested-guards](python-nested-guards.md) | Nested guards did not outlast a suspension |
 | [python-poller-start](python-poller-start.md) | One failed thread start made a Python process unusable |
+| [python-proclaim-failover](python-proclaim-failover.md) | A failover failed Python's proclaim_value |
 | [python-shared-leader](python-shared-leader.md) | Python's get_leader named a shared holder |
 | [python-stream-after-goaway](python-stream-after-goaway.md) | A rolling restart hung a Python stream for ever |
 | [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
+| [python-transfer-in-task](python-transfer-in-task.md) | A Python transfer canceled its own caller |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
 | [refused-lease-ends-lock](refused-lease-ends-lock.md) | A refused lease ended a healthy Go lock |
