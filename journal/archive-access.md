@@ -10,3 +10,5 @@
 | `undo` failed in the image | It had no `/tmp` | The image and the replicas' pods have one | None |
 
 **Cost.** An MD5 of each upload.
+
+**Later find.** Another such tester found that the group still could not read an archive that release 0.5 had created, or one written under the umask 077. The store now adds the group's permissions after it creates a file. A starting archiver adds them to existing objects too, but only if the directory has the setgid bit, so that an upgrade does not expose an archive that nobody chose to share. Tests: `TestGroupPermissionsIgnoreUmask`, `TestArchiverSharesExistingObjectsWithGroup`.

@@ -7,7 +7,8 @@
 //	base/INDEX-REVISION-TIME-CLUSTER.backup a backup file on which later entries replay; TIME in Unix microseconds
 //	head.json                               a lower bound of the archive's end; precedes the log, and is replaced every segmentInterval
 //
-// Only one writer can create a segment, so any number of archivers extend one chain.
+// Only one writer can create a segment, so any number of archivers extend one chain. If one reuses the name of a lost
+// segment, their segments overlap until they have noticed it.
 //
 // Only indexes order the content. Times are bounds, which come from read barriers (timeline) and a vote of clocks (labelClock).
 package archive

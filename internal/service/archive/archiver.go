@@ -66,9 +66,11 @@ type Archiver struct {
 	// and newestBase is nil until one is known.
 	minBaseIndex, lostIndex atomic.Uint64
 	newestBase              atomic.Pointer[Base]
-	// intactSegments maps the first index of each recent segment that this archiver has written or read to its last index.
-	intactSegments sync.Map
-	metrics        archiverMetrics
+	// lastSegment is the tail of the logWriter.
+	lastSegment atomic.Pointer[segment]
+	// hasOverlap asks the logWriter to continue from the last segment of the archive, which may be of another chain.
+	hasOverlap atomic.Bool
+	metrics    archiverMetrics
 }
 
 // NewArchiver returns an Archiver that has not started.

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/backup"
+	"quorate/internal/storage/objectstore"
 	"quorate/internal/wire/replicationpb"
 )
 
@@ -31,6 +33,9 @@ type baseWriter struct {
 	// listingTime is the boot time of the latest listing, or 0. creationTimes has a boot time for each base in it.
 	listingTime   time.Duration
 	creationTimes map[string]time.Duration
+	// intactBase and damagedBase are the latest results of verifyNewestBase.
+	intactBase  objectstore.ObjectVersion
+	damagedBase Base
 }
 
 // archiveBases runs beside archiveLog, so that the log stays current however long a base takes.
@@ -84,7 +89,7 @@ func (w *baseWriter) refreshBases(ctx context.Context) error {
 	}
 	w.listingTime = listingTime
 	w.creationTimes = creationTimes
-	if len(bases) == 0 {
+	if len(bases) == 0 || bases[len(bases)-1] == w.damagedBase {
 		w.newestBase.Store(nil)
 		w.metrics.currentTime.Store(nil)
 	} else {
@@ -115,8 +120,11 @@ func (w *baseWriter) renewBase(ctx context.Context, endpoint string) (hasStarted
 	if !w.isBaseDue() && clock.ReadBootTime() < w.listingTime+baseListingInterval {
 		return false, nil
 	}
-	if err := w.refreshBases(ctx); err != nil || !w.isBaseDue() {
+	if err := w.refreshBases(ctx); err != nil {
 		return false, err
+	}
+	if !w.isBaseDue() {
+		return false, w.verifyNewestBase(ctx)
 	}
 	startTime := clock.ReadBootTime()
 	base, err := w.copyBase(ctx, endpoint)
@@ -130,6 +138,32 @@ func (w *baseWriter) renewBase(ctx context.Context, endpoint string) (hasStarted
 	w.setNewestBase(base)
 	w.options.Logger.Info("archived a base", "name", base.GetName(), "revision", base.Revision)
 	return false, nil
+}
+
+// verifyNewestBase reads each version of the newest base once, and makes a base due if it fails its checksum.
+func (w *baseWriter) verifyNewestBase(ctx context.Context) error {
+	base := *w.newestBase.Load()
+	for object, err := range w.options.Store.VisitVersions(ctx, baseDirectory, fmt.Sprintf("%020d", base.Index)) {
+		if err != nil {
+			return err
+		}
+		if baseDirectory+"/"+object.Name != base.GetName() || object == w.intactBase {
+			continue
+		}
+		err := w.archive.verifyBaseChecksum(ctx, base)
+		if _, isDamaged := errors.AsType[*ObjectError](err); isDamaged {
+			w.damagedBase = base
+			w.newestBase.Store(nil)
+			w.metrics.currentTime.Store(nil)
+			w.metrics.failureCount.Add(1)
+			w.options.Logger.Error("the newest base is unusable; a new base follows", "error", err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		w.intactBase = object
+	}
+	return nil
 }
 
 // removeIfExpired removes a new base if another archiver's retention has passed it during its upload, and so removed its log.

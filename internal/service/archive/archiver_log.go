@@ -135,8 +135,8 @@ func (w *logWriter) loadLastSegment(ctx context.Context, afterIndex, lastFirstIn
 
 func (w *logWriter) setTail(tail *segment) {
 	w.tail = tail
+	w.lastSegment.Store(tail)
 	w.tailUnixMicroseconds = tail.CompleteUnixMicroseconds
-	w.intactSegments.Store(getFirstIndex(tail), tail.Last.Index)
 	w.timeline.discardSamples(tail.Last.Index)
 	w.minBaseIndex.Store(tail.MinBaseIndex)
 	w.metrics.lastIndex.Store(tail.Last.Index)
@@ -175,6 +175,9 @@ func (w *logWriter) copyStream(ctx context.Context, endpoint string, acceptsGap 
 			}
 			if err == nil {
 				err = w.flushEntries(writeCtx)
+			}
+			if err == nil && w.hasOverlap.Swap(false) {
+				err = errSuperseded
 			}
 		case batch, isOpen := <-batches:
 			if !isOpen {
@@ -377,15 +380,15 @@ func (w *logWriter) writeSegment(ctx context.Context, next *segment) error {
 	return nil
 }
 
-func (w *logWriter) createSegment(ctx context.Context, s *segment) error {
+func (a *Archiver) createSegment(ctx context.Context, s *segment) error {
 	content, err := encodeSegment(s)
 	if err != nil {
 		return err
 	}
-	if err := w.options.Store.CreateObject(ctx, formatSegmentName(getFirstIndex(s)), content); err != nil {
+	if err := a.options.Store.CreateObject(ctx, formatSegmentName(getFirstIndex(s)), content); err != nil {
 		return err
 	}
-	w.metrics.writtenBytes.Add(uint64(len(content)))
+	a.metrics.writtenBytes.Add(uint64(len(content)))
 	return nil
 }
 

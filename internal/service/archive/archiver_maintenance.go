@@ -3,6 +3,9 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +14,7 @@ import (
 	"quorate/internal/platform/clock"
 )
 
-// maintenanceInterval bounds the time until an expired object is removed, and until a lost segment is noticed.
+// maintenanceInterval bounds the time until an expired object is removed, and until a lost or damaged segment is noticed.
 const maintenanceInterval = 5 * time.Second
 
 // archiveMaintainer needs no successful write, so it also frees a store that is full.
@@ -20,6 +23,16 @@ type archiveMaintainer struct {
 	ages baseAges
 	// trimmedBase is the oldest base at the latest complete removal.
 	trimmedBase Base
+	// intactSegments has each recent segment that has been read, by its first index.
+	intactSegments map[uint64]intactSegment
+	// previousLastIndex is the end of lastSegment at the previous call of repairLastSegment.
+	previousLastIndex uint64
+}
+
+type intactSegment struct {
+	// version is that of a listing before the read.
+	version   string
+	lastIndex uint64
 }
 
 // maintainArchive runs until ctx ends. archivedTime is the archive's latest time before this archiver's writes, or zero.
@@ -30,11 +43,14 @@ func (a *Archiver) maintainArchive(ctx context.Context, archivedTime time.Time) 
 			return
 		}
 	}
-	m := &archiveMaintainer{Archiver: a}
+	if err := a.options.Store.ShareObjects(ctx, descriptionName, segmentDirectory, baseDirectory); err != nil && ctx.Err() == nil {
+		a.options.Logger.Warn("cannot make the existing objects readable by the directory's group", "error", err)
+	}
+	m := &archiveMaintainer{Archiver: a, intactSegments: map[uint64]intactSegment{}}
 	m.ages.confirmedTime = slices.MinFunc([]time.Time{archivedTime, a.options.ReadWallTime()}, time.Time.Compare)
 	logLimiter := rate.Sometimes{Interval: failureLogInterval}
 	for isRunning := true; isRunning; isRunning = clock.SleepUnlessDone(ctx, min(maintenanceInterval, a.options.Retention/2)) {
-		if err := errors.Join(m.applyRetention(ctx), m.checkRecentLog(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(m.applyRetention(ctx), m.repairLastSegment(ctx), m.checkRecentLog(ctx)); err != nil && ctx.Err() == nil {
 			a.metrics.failureCount.Add(1)
 			logLimiter.Do(func() { a.options.Logger.Warn("cannot maintain the archive", "error", err) })
 		}
@@ -61,17 +77,66 @@ func (m *archiveMaintainer) applyRetention(ctx context.Context) error {
 	return nil
 }
 
+// repairLastSegment writes the last segment of an idle log again if it is missing or damaged.
+// No base replaces it, because a restore reads it to find the end.
+func (m *archiveMaintainer) repairLastSegment(ctx context.Context) error {
+	last := m.lastSegment.Load()
+	isIdle := last != nil && last.Last.Index == m.previousLastIndex
+	m.previousLastIndex = last.GetLast().GetIndex()
+	if !isIdle {
+		return nil
+	}
+	firstIndex := getFirstIndex(last)
+	name := formatSegmentName(firstIndex)
+	var damagedNames []string
+	for object, err := range m.options.Store.VisitVersions(ctx, segmentDirectory, fmt.Sprintf(segmentNameFormat, firstIndex-1)) {
+		listedIndex, isSegment := parseSegmentName(object.Name)
+		if err != nil || (isSegment && listedIndex > firstIndex) {
+			return err
+		}
+		if isSegment && listedIndex == firstIndex {
+			if isIntact, err := m.checkSegment(ctx, firstIndex, object.Version); isIntact || err != nil {
+				return err
+			}
+			damagedNames = []string{name}
+		}
+	}
+	if err := m.archive.checkDescription(ctx); err != nil {
+		return err
+	}
+	m.metrics.currentTime.Store(nil)
+	m.options.Logger.Error("the store has lost or damaged the last segment, which is archived again", "name", name)
+	if err := m.options.Store.RemoveObjects(ctx, damagedNames); err != nil {
+		return err
+	}
+	if err := m.createSegment(ctx, last); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// checkSegment reads the segment unless intactSegments has its version.
+func (m *archiveMaintainer) checkSegment(ctx context.Context, firstIndex uint64, version string) (isIntact bool, _ error) {
+	if m.intactSegments[firstIndex].version == version {
+		return true, nil
+	}
+	s, err := m.archive.readSegment(ctx, firstIndex)
+	if _, isBad := errors.AsType[*ObjectError](err); isBad {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	m.intactSegments[firstIndex] = intactSegment{version: version, lastIndex: s.Last.Index}
+	return true, nil
+}
+
 // checkRecentLog asks for a base if the log does not lead from the newest one to its end.
 func (m *archiveMaintainer) checkRecentLog(ctx context.Context) error {
 	base, lastIndex := m.newestBase.Load(), m.metrics.lastIndex.Load()
 	if base == nil {
 		return nil
 	}
-	for firstIndex, segmentLastIndex := range m.intactSegments.Range {
-		if segmentLastIndex.(uint64) < base.Index {
-			m.intactSegments.Delete(firstIndex)
-		}
-	}
+	maps.DeleteFunc(m.intactSegments, func(_ uint64, s intactSegment) bool { return s.lastIndex < min(base.Index, lastIndex) })
 	if !m.hasUsableBase() || base.Index >= lastIndex {
 		return nil
 	}
@@ -91,28 +156,28 @@ func (m *archiveMaintainer) checkRecentLog(ctx context.Context) error {
 	return nil
 }
 
-// followIntactSegments returns the index that the log reaches from index. It stops at lastIndex, and reads each segment only once.
+// followIntactSegments returns the index that readChainFrom reaches from index. It stops at lastIndex.
 func (m *archiveMaintainer) followIntactSegments(ctx context.Context, index, lastIndex uint64) (reachedIndex uint64, _ error) {
 	startIndex, err := m.archive.findSegmentStart(ctx, index+1)
 	if err != nil || startIndex == 0 {
 		return index, err
 	}
-	for firstIndex, err := range m.archive.visitSegments(ctx, startIndex-1) {
+	for object, err := range m.options.Store.VisitVersions(ctx, segmentDirectory, fmt.Sprintf(segmentNameFormat, startIndex-1)) {
+		firstIndex, isSegment := parseSegmentName(object.Name)
+		if err == nil && !isSegment {
+			continue
+		}
 		if err != nil || firstIndex > index+1 || index >= lastIndex {
 			return index, err
 		}
-		segmentLastIndex, isKnown := m.intactSegments.Load(firstIndex)
-		if !isKnown {
-			s, err := m.archive.readSegment(ctx, firstIndex)
-			if _, isBad := errors.AsType[*ObjectError](err); isBad {
-				return index, nil
-			} else if err != nil {
-				return index, err
-			}
-			segmentLastIndex = s.Last.Index
-			m.intactSegments.Store(firstIndex, segmentLastIndex)
+		_, isKnown := m.intactSegments[firstIndex]
+		if isIntact, err := m.checkSegment(ctx, firstIndex, object.Version); !isIntact {
+			return index, err
 		}
-		index = max(index, segmentLastIndex.(uint64))
+		if !isKnown && firstIndex != startIndex && firstIndex <= index {
+			m.hasOverlap.Store(true)
+		}
+		index = max(index, m.intactSegments[firstIndex].lastIndex)
 	}
 	return index, nil
 }

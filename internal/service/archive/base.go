@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"time"
 
 	"quorate/internal/replica"
+	"quorate/internal/service/backup"
 	"quorate/internal/storage/snapshot"
 )
 
@@ -50,6 +52,28 @@ func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
 func (a *Archive) listOwnBases(ctx context.Context) ([]Base, error) {
 	bases, err := a.ListBases(ctx)
 	return slices.DeleteFunc(bases, func(base Base) bool { return base.ClusterID != a.ClusterID }), err
+}
+
+// verifyBaseChecksum returns an *ObjectError for a damaged base, without holding it in memory.
+func (a *Archive) verifyBaseChecksum(ctx context.Context, base Base) error {
+	content, err := a.store.OpenObject(ctx, base.GetName())
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	verifier := backup.NewTrailerVerifier()
+	for buffer := make([]byte, 1<<20); err == nil; {
+		var byteCount int
+		byteCount, err = content.Read(buffer)
+		verifier.AddBytes(buffer[:byteCount])
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if err := verifier.VerifyTrailer(); err != nil {
+		return newObjectError(base.GetName(), "is damaged or truncated: %v", err)
+	}
+	return nil
 }
 
 // loadBase returns an *ObjectError unless the base is intact, of this cluster, and at its own name.

@@ -103,7 +103,8 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 	}
 	f.reportProgress()
 	var chain iter.Seq[segmentRead]
-	if f.nextSegmentIndex == 0 {
+	isSearch := f.nextSegmentIndex == 0
+	if isSearch {
 		chain = f.archive.readChainFrom(ctx, f.Position.Index+1, head.LastIndex)
 	} else {
 		chain = f.archive.readChain(ctx, f.nextSegmentIndex, head.LastIndex)
@@ -112,6 +113,9 @@ func (f *Follower) ApplySegments(ctx context.Context) error {
 		if _, isBad := errors.AsType[*ObjectError](read.err); isBad {
 			// A segment that is archived again can have other ends.
 			f.nextSegmentIndex = 0
+			if !isSearch {
+				return f.ApplySegments(ctx)
+			}
 		}
 		if err := cmp.Or(read.err, ctx.Err()); err != nil {
 			return err

@@ -28,7 +28,12 @@ func (a *Archiver) recordCurrentTime(currentTime time.Duration) {
 func (a *Archiver) RegisterMetrics(registry prometheus.Registerer) {
 	metrics := &a.metrics
 	addGauge(registry, "quorate_archive_lag_seconds", "Age of the newest state that the archive can restore, or +Inf while that is unknown.",
-		func() float64 { return getAgeSeconds(metrics.currentTime.Load(), math.Inf(1)) })
+		func() float64 {
+			if !a.hasUsableBase() {
+				return math.Inf(1)
+			}
+			return getAgeSeconds(metrics.currentTime.Load(), math.Inf(1))
+		})
 	addGauge(registry, "quorate_archive_base_overdue_seconds", "Time for which the next base has been due.",
 		func() float64 { return getAgeSeconds(metrics.baseDueTime.Load(), 0) })
 	addGauge(registry, "quorate_archive_last_index", "Index of the last archived entry.",

@@ -112,13 +112,18 @@ func (a *Archive) visitSegments(ctx context.Context, afterIndex uint64) indexSeq
 				yield(0, err)
 				return
 			}
-			digits, _, _ := strings.Cut(name, ".")
-			index, err := strconv.ParseUint(digits, 10, 64)
-			if err == nil && name == fmt.Sprintf(segmentNameFormat, index) && !yield(index, nil) {
+			if index, isSegment := parseSegmentName(name); isSegment && !yield(index, nil) {
 				return
 			}
 		}
 	}
+}
+
+// parseSegmentName takes a name without its directory.
+func parseSegmentName(name string) (firstIndex uint64, isSegment bool) {
+	digits, _, _ := strings.Cut(name, ".")
+	firstIndex, err := strconv.ParseUint(digits, 10, 64)
+	return firstIndex, err == nil && name == fmt.Sprintf(segmentNameFormat, firstIndex)
 }
 
 // findSegmentStart returns the first index of the last segment that starts at or before index, or 0.
@@ -188,17 +193,36 @@ func (a *Archive) readChainFrom(ctx context.Context, index, minLastIndex uint64)
 	return a.readChain(ctx, cmp.Or(firstIndex, index), minLastIndex)
 }
 
+// checkContinuation fails unless s, which ends after the position previous, starts at it or contains it.
+func checkContinuation(s *segment, previous *replicationpb.LogPosition) error {
+	position := s.After
+	if previous.Index > s.After.GetIndex() {
+		if isGap(s) {
+			return nil
+		}
+		position = replicationpb.GetLastPosition(s.After, s.Entries[:previous.Index-s.After.GetIndex()])
+	}
+	if !proto.Equal(position, previous) {
+		return newObjectError(formatSegmentName(getFirstIndex(s)), "follows %+v, but its predecessor ends at %+v",
+			position.Decode(), previous.Decode())
+	}
+	return nil
+}
+
 // readChain yields the segments from firstIndex to the last listed one, and at least up to minLastIndex.
 // A segment that is missing or does not continue its predecessor has an error. The next listed one follows an error.
+// Segments overlap if an archiver has reused the name of a lost one. One that adds no entry is omitted.
 func (a *Archive) readChain(ctx context.Context, firstIndex, minLastIndex uint64) iter.Seq[segmentRead] {
 	return func(yield func(segmentRead) bool) {
 		// nextIndex is 0 after an error, which hides where the next segment starts.
 		nextIndex := firstIndex
 		var previous *segment
 		yieldRead := func(read segmentRead) bool {
-			if read.err == nil && previous != nil && !proto.Equal(read.segment.After, previous.Last) {
-				read.err = newObjectError(formatSegmentName(read.firstIndex), "follows %+v, but its predecessor ends at %+v",
-					read.segment.After.Decode(), previous.Last.Decode())
+			if read.err == nil && previous != nil {
+				if read.segment.Last.Index <= previous.Last.Index {
+					return true
+				}
+				read.err = checkContinuation(read.segment, previous.Last)
 			}
 			previous = nil
 			nextIndex = 0

@@ -148,31 +148,45 @@ func (b *bucketStore) ListObjects(ctx context.Context, directory, afterName stri
 var errUnorderedListing = errors.New("the service does not list the objects in ascending order from start-after, which an archive needs")
 
 func (b *bucketStore) VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for object, err := range b.VisitVersions(ctx, directory, afterName) {
+			if !yield(object.Name, err) {
+				return
+			}
+		}
+	}
+}
+
+func (b *bucketStore) VisitVersions(ctx context.Context, directory, afterName string) iter.Seq2[ObjectVersion, error] {
 	options := minio.ListObjectsOptions{Prefix: b.getKey(directory) + "/", Recursive: true}
 	if afterName != "" {
 		options.StartAfter = options.Prefix + afterName
 	}
-	return func(yield func(string, error) bool) {
+	return func(yield func(ObjectVersion, error) bool) {
 		previousKey := options.StartAfter
 		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 			if object.Err == nil && object.Key < previousKey {
 				object.Err = errUnorderedListing
 			}
 			if object.Err != nil {
-				yield("", b.convertError(directory, object.Err))
+				yield(ObjectVersion{}, b.convertError(directory, object.Err))
 				return
 			}
-			if object.Key != previousKey && !yield(object.Key[len(options.Prefix):], nil) {
+			version := ObjectVersion{Name: object.Key[len(options.Prefix):], Version: fmt.Sprint(object.Size, " ", object.ETag)}
+			if object.Key != previousKey && !yield(version, nil) {
 				return
 			}
 			previousKey = object.Key
 		}
 		// The iterator ends silently with ctx.
 		if err := ctx.Err(); err != nil {
-			yield("", err)
+			yield(ObjectVersion{}, err)
 		}
 	}
 }
+
+// ShareObjects does nothing, because the bucket's policy applies to all objects.
+func (b *bucketStore) ShareObjects(context.Context, ...string) error { return nil }
 
 func (b *bucketStore) RemoveObjects(ctx context.Context, names []string) error {
 	for _, name := range names {

@@ -74,6 +74,7 @@ func (d directoryStore) writeFile(ctx context.Context, name string, content io.R
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
+	addGroupMode(partPath, groupMode&0o040)
 	if _, err := io.Copy(vfs.NewWritebackWriter(file), content); err != nil {
 		return err
 	}
@@ -103,7 +104,45 @@ func makeDirectory(path string, groupMode fs.FileMode) error {
 	if err := os.Mkdir(path, 0o700|groupMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	addGroupMode(path, groupMode)
 	return vfs.OS.SyncDirectory(filepath.Dir(path))
+}
+
+// addGroupMode adds what the umask has removed. It ignores a failure, which must not stop a backup:
+// only the owner can change a mode, and some mounts have none.
+func addGroupMode(path string, groupMode fs.FileMode) {
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSymlink && info.Mode()&groupMode != groupMode {
+		_ = os.Chmod(path, info.Mode()|groupMode)
+	}
+}
+
+// ShareObjects needs the setgid bit on root, by which the operator has chosen its group.
+// A subdirectory follows its files, so that an interrupted call is repeated.
+func (d directoryStore) ShareObjects(ctx context.Context, names ...string) error {
+	_, err := runFileCall(ctx, func(_ context.Context, timer *clock.ProgressTimer) (struct{}, error) {
+		root, err := os.Stat(d.root)
+		if err != nil || root.Mode()&fs.ModeSetgid == 0 {
+			return struct{}{}, err
+		}
+		for _, name := range names {
+			path, groupMode := filepath.Join(d.root, name), root.Mode()&0o070
+			if info, err := os.Lstat(path); err != nil || !info.IsDir() {
+				groupMode &= 0o040
+			} else if info.Mode()&groupMode != groupMode {
+				fileNames, err := d.readNames(name, "", timer)
+				if err != nil {
+					return struct{}{}, err
+				}
+				for _, fileName := range fileNames {
+					addGroupMode(filepath.Join(path, fileName), groupMode&0o040)
+					timer.RecordProgress()
+				}
+			}
+			addGroupMode(path, groupMode)
+		}
+		return struct{}{}, nil
+	})
+	return d.addPath("", err)
 }
 
 func (d directoryStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
@@ -147,6 +186,29 @@ func (d directoryStore) VisitObjects(ctx context.Context, directory, afterName s
 		}
 		for _, name := range names {
 			if !yield(name, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (d directoryStore) VisitVersions(ctx context.Context, directory, afterName string) iter.Seq2[ObjectVersion, error] {
+	return func(yield func(ObjectVersion, error) bool) {
+		names, err := d.ListObjects(ctx, directory, afterName)
+		if err != nil {
+			yield(ObjectVersion{}, err)
+		}
+		for _, name := range names {
+			info, err := runFileCall(ctx, func(context.Context, *clock.ProgressTimer) (fs.FileInfo, error) {
+				return os.Stat(filepath.Join(d.root, directory, name))
+			})
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
+				yield(ObjectVersion{}, d.addPath(filepath.Join(directory, name), err))
+				return
+			}
+			if !yield(ObjectVersion{Name: name, Version: fmt.Sprint(info.Size(), info.ModTime().UnixNano())}, nil) {
 				return
 			}
 		}

@@ -27,8 +27,17 @@ type Store interface {
 	ListObjects(ctx context.Context, directory, afterName string) ([]string, error)
 	// VisitObjects is ListObjects for a caller that may stop early. An error is its last element.
 	VisitObjects(ctx context.Context, directory, afterName string) iter.Seq2[string, error]
+	// VisitVersions is VisitObjects with each object's version, which costs a directory one call per object.
+	VisitVersions(ctx context.Context, directory, afterName string) iter.Seq2[ObjectVersion, error]
+	// ShareObjects gives the named objects and directories the permissions that new ones get, if the store is shared.
+	ShareObjects(ctx context.Context, names ...string) error
 	// RemoveObjects removes the objects in the order of names. They need not exist.
 	RemoveObjects(ctx context.Context, names []string) error
+}
+
+// ObjectVersion is an element of a listing. Its Version changes when the object is replaced, truncated or written to.
+type ObjectVersion struct {
+	Name, Version string
 }
 
 // Open returns the store at location, which is a directory or an s3:// URL. It makes no request.

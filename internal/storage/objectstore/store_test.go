@@ -140,6 +140,18 @@ func TestObjectsHaveGroupPermissionsOfRoot(t *testing.T) {
 	}
 }
 
+func TestGroupPermissionsIgnoreUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	store := directoryStore{t.TempDir()}
+	testutil.RequireNoError(t, os.Chmod(store.root, 0o750))
+	testutil.RequireNoError(t, store.CreateObject(t.Context(), "log/object", nil))
+	for name, expectedMode := range map[string]fs.FileMode{"log": 0o750, "log/object": 0o640} {
+		if mode := testutil.RequireResult(os.Stat(filepath.Join(store.root, name)))(t).Mode().Perm(); mode != expectedMode {
+			t.Errorf("%s has the mode %o, expected %o", name, mode, expectedMode)
+		}
+	}
+}
+
 func TestUploadsHaveChecksumForObjectLock(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
