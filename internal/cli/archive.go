@@ -154,6 +154,17 @@ func newArchiveRestoreCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			if point != (archive.RestorePoint{}) {
+				holders, err := source.FindHolderTTL(command.Context())
+				if err != nil {
+					return nil, fmt.Errorf("find the TTLs of the lock holders at the archive's end: %w", err)
+				}
+				if holders.Problem != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "warning: the restore delay may not cover the last lock holders, "+
+						"so stop them first: %v\n", holders.Problem)
+				}
+				options.laterHolderTTL = holders.MaxTTL
+			}
 			follower, err := source.LoadState(command.Context(), point)
 			if err != nil {
 				return nil, err

@@ -145,6 +145,9 @@ const restoreHelp = "Run this on ONE member, with every replica of the old clust
 
 // restoreOptions holds the flags of the commands that start a new cluster from existing state.
 type restoreOptions struct {
+	// laterHolderTTL is the longest TTL of the lock holders that are known to follow the restored state.
+	laterHolderTTL time.Duration
+
 	target   backup.Target
 	cluster  []string
 	revision int64
@@ -212,7 +215,7 @@ func (o *restoreOptions) writeState(ctx context.Context, machine *fsm.Machine, w
 		return nil, err
 	}
 	if !locks.KeepsLocks {
-		warnOfLongLeases(warnings, machine, locks.RestoreDelay)
+		warnOfLongLeases(warnings, machine, o.laterHolderTTL, locks.RestoreDelay)
 	}
 	identity, err := backup.RestoreState(ctx, machine, revision, locks, o.target)
 	if err != nil {

@@ -46,7 +46,7 @@ func newSnapshotExportCommand() *cobra.Command {
 		}
 		delay := backup.GetSafeRestoreDelay(machine)
 		if !*keepsLocks {
-			warnOfLongLeases(command.ErrOrStderr(), machine, delay)
+			warnOfLongLeases(command.ErrOrStderr(), machine, 0, delay)
 		}
 		revision, err = backup.ExportState(command.Context(), machine, revision, *keepsLocks, arguments[1])
 		if err != nil {

@@ -87,12 +87,12 @@ func (o *restoreOptions) chooseLockPolicy(machine *fsm.Machine) (backup.LockPoli
 	if o.restoreDelay != nil {
 		return backup.LockPolicy{RestoreDelay: *o.restoreDelay}, nil
 	}
-	delay, err := backup.ChooseRestoreDelay(machine)
+	delay, err := backup.ChooseRestoreDelay(machine, o.laterHolderTTL)
 	return backup.LockPolicy{RestoreDelay: delay}, err
 }
 
-func warnOfLongLeases(output io.Writer, machine *fsm.Machine, delay time.Duration) {
-	if maxTTL := machine.FindMaxHolderTTL(); maxTTL > delay {
+func warnOfLongLeases(output io.Writer, machine *fsm.Machine, laterHolderTTL, delay time.Duration) {
+	if maxTTL := max(machine.FindMaxHolderTTL(), laterHolderTTL); maxTTL > delay {
 		fmt.Fprintf(output, "warning: lock holders had TTLs of up to %v, above the delay of %v: stop them first\n",
 			maxTTL, delay)
 	}

@@ -25,8 +25,9 @@ func GetSafeRestoreDelay(machine *fsm.Machine) time.Duration {
 }
 
 // ChooseRestoreDelay returns GetSafeRestoreDelay, or an error that asks for a delay if that is too long for a default.
-func ChooseRestoreDelay(machine *fsm.Machine) (time.Duration, error) {
-	delay := GetSafeRestoreDelay(machine)
+// The delay also covers laterHolderTTL, which is that of holders who follow the state of machine.
+func ChooseRestoreDelay(machine *fsm.Machine, laterHolderTTL time.Duration) (time.Duration, error) {
+	delay := max(GetSafeRestoreDelay(machine), laterHolderTTL)
 	if delay > max(maxDefaultRestoreDelay, machine.GetRestoreDelay().Round(time.Second)) {
 		return 0, fmt.Errorf("lock holders of the former cluster may have a TTL of %v, above the longest default delay of %v: "+
 			"pass --restore-delay with the time for which one can still run, which is less if you stop them first",

@@ -20,7 +20,7 @@ func TestDefaultRestoreDelayCoversHolderTTLOrIsRefused(t *testing.T) {
 		machine := newMachineWithLeases(t, 0)
 		requireApplied(t, machine, command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: 1, TTL: ttlSeconds})
 		requireApplied(t, machine, command.KindPut, &pb.PutRequest{Key: []byte("job/1"), Lease: 1})
-		if delay, err := ChooseRestoreDelay(machine); delay != expected || (err != nil) != (expected == 0) {
+		if delay, err := ChooseRestoreDelay(machine, 0); delay != expected || (err != nil) != (expected == 0) {
 			t.Errorf("the delay for TTL %d is %v with the error %v, expected %v", ttlSeconds, delay, err, expected)
 		}
 		if leases := ListLongLeases(machine, 5*time.Minute); (len(leases) == 1) != (ttlSeconds == 301) {
