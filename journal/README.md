@@ -493,6 +493,9 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [archive-access](archive-access.md) | The shipped deployments could not use their archive |
 | [archive-long-listing](archive-long-listing.md) | An intact archive could not be restored or continued |
 | [archive-lost-states](archive-lost-states.md) | The archive lost states after ordinary faults |
+| [archive-forked-log](archive-forked-log.md) | A lost segment forked the log of two archivers |
+| [archive-damaged-objects](archive-damaged-objects.md) | A damaged object left the lag metric at one second |
+| [restore-later-holder](restore-later-holder.md) | A restore to a time granted a lock while a later holder ran |
 | [archive-progress-timeouts](archive-progress-timeouts.md) | The archiver and the standby hung, and a full store was never freed |
 | [archive-time-bounds](archive-time-bounds.md) | Restores to a time, and promotions, lacked writes that they reported |
 | [archiver-clock-jump](archiver-clock-jump.md) | One jump of the archiver's clock had lasting effects |

@@ -16,6 +16,6 @@
 
 **Cost.** About 150 bytes and a second copy of the key per exported item.
 
-**What remains.** An item that was submitted before cluster version 6 has no mark, and its record equals that of data. `undo` restores it as data.
+**Older items.** An item that was submitted before cluster version 6 has no mark, and a second tester saw `undo` restore it as data and exit with 0. Marking items at the finalization would miss the deleted ones and every unfinalized cluster. So a replica reports the revision of the finalization, and `undo` leaves out a deleted key of the form `NAME/items/ID` that is not newer, until `--ambiguous-items` says what it is. Older data of that form needs the flag too.
 
-**Tests.** `TestRestoreKeepsItemWithLease`, `TestItemsReturnToTheirQueueAfterExportAndImport`, `TestUndoCommandSubmitsItemsOrNamesThem`.
+**Tests.** `TestRestoreKeepsItemWithLease`, `TestItemsReturnToTheirQueueAfterExportAndImport`, `TestUndoCommandSubmitsItemsOrNamesThem`, `TestUndoAsksAboutItemsOfVersion5`.

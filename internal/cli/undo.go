@@ -23,6 +23,7 @@ const maxTerminalRowCount = 10
 type undoOptions struct {
 	*connectionOptions
 	isConfirmed, shouldOverwrite, isForced, submitsItems bool
+	ambiguousChoice                                      string
 	// The changes from firstRevision through lastRevision are undone.
 	firstRevision, lastRevision int64
 }
@@ -50,6 +51,8 @@ func newUndoCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.isForced, "force", false, "also write the keys for which a concurrent change cannot be ruled out")
 	command.Flags().BoolVar(&options.submitsItems, "submit-items", false,
 		"submit the deleted items of queues again, also completed ones, in key order and with the default priority and limits")
+	command.Flags().Var(choiceFlag{value: &options.ambiguousChoice, choices: []string{ambiguousAsItems, ambiguousAsData}}, "ambiguous-items",
+		"how to treat deleted keys from before cluster version 6 that may be items; needed only if the command lists any")
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// An unset shell variable must not revert the whole store.
@@ -94,6 +97,9 @@ func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, pref
 	if o.submitsItems {
 		description += " items"
 	}
+	if o.ambiguousChoice != "" {
+		description += " ambiguous=" + o.ambiguousChoice
+	}
 	directory, err := openUndoDirectory(description)
 	if err != nil {
 		return err
@@ -107,7 +113,10 @@ func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, pref
 	} else if o.shouldOverwrite {
 		o.lastRevision = current.Header.Revision
 	}
-	plan := &undoPlan{connectionOptions: o.connectionOptions, store: store, prefix: prefix, directory: directory, submitsItems: o.submitsItems}
+	plan := &undoPlan{
+		connectionOptions: o.connectionOptions, store: store, prefix: prefix, directory: directory,
+		submitsItems: o.submitsItems, ambiguousChoice: o.ambiguousChoice,
+	}
 	if plan.file, err = directory.openSteps(); err != nil {
 		return err
 	}
@@ -146,6 +155,11 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 		omissionErr = fmt.Errorf("%d keys are listed as %s and not written, because a put cannot restore an item of a queue. "+
 			"--submit-items submits those that are absent, also completed ones, in key order and with the default priority and limits",
 			counts[actionOmitItem], actionOmitItem)
+	}
+	if counts[actionOmitAmbiguous] > 0 {
+		omissionErr = errors.Join(omissionErr, fmt.Errorf("%d keys are listed as %s and not written, because before cluster version 6 "+
+			"an item of a queue looks like data. Pass --ambiguous-items=items with --submit-items, or --ambiguous-items=data",
+			counts[actionOmitAmbiguous], actionOmitAmbiguous))
 	}
 	if plan.stepCount == 0 && !plan.directory.hasSteps {
 		if omissionErr != nil {

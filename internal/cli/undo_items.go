@@ -2,15 +2,21 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/kv"
+	"quorate/internal/service/admin"
 	"quorate/internal/state/workqueue"
 	"quorate/internal/wire"
 )
@@ -31,11 +37,82 @@ func isItem(keyValue *mvccpb.KeyValue) bool {
 	return name != nil && wire.DecodeCreatorID(keyValue.ProtoReflect().GetUnknown()) != 0
 }
 
-// No step writes a lease, so its Lease marks the steps of actionSubmit and actionOmitItem.
-// The latter write nothing, but let the continuation of an interrupted run report their keys.
+// The values of --ambiguous-items.
+const (
+	ambiguousAsItems = "items"
+	ambiguousAsData  = "data"
+)
+
+// fetchLastUnmarkedRevision returns the highest create revision that an item without a mark can have.
+func (p *undoPlan) fetchLastUnmarkedRevision(ctx context.Context) (int64, error) {
+	ctx, cancel := p.newRequestContext(ctx)
+	defer cancel()
+	info, err := admin.DescribeVersionMethod.SendRequest(ctx, p.store.GetConnection(), admin.VersionRequest{})
+	if code := status.Code(err); err != nil && code != codes.Unimplemented && code != codes.PermissionDenied {
+		return 0, fmt.Errorf("read the cluster version: %w", err)
+	}
+	return cmp.Or(info.Version6Revision, math.MaxInt64), nil
+}
+
+// keyKind tells items from data.
+type keyKind int
+
+const (
+	kindData keyKind = iota
+	kindItem
+	// kindAmbiguous is that of a key in the form of an item that precedes the marks, unless --ambiguous-items decides.
+	kindAmbiguous
+)
+
+// classifyKey takes a result of an itemMarkReader, or nil, which counts as data.
+func (p *undoPlan) classifyKey(ctx context.Context, keyValue *mvccpb.KeyValue) (_ keyKind, err error) {
+	if isItem(keyValue) {
+		return kindItem, nil
+	}
+	if name, id := workqueue.ParseItemKey(keyValue.GetKey()); name == nil || len(id) == 0 || p.ambiguousChoice == ambiguousAsData {
+		return kindData, nil
+	}
+	if p.lastUnmarkedRevision == 0 {
+		if p.lastUnmarkedRevision, err = p.fetchLastUnmarkedRevision(ctx); err != nil {
+			return kindData, err
+		}
+	}
+	switch {
+	case keyValue.CreateRevision > p.lastUnmarkedRevision:
+		return kindData, nil
+	case p.ambiguousChoice == ambiguousAsItems:
+		return kindItem, nil
+	}
+	return kindAmbiguous, nil
+}
+
+// chooseStepLease returns the mark of the step that leads from after back to before, or 0 for a put or a deletion.
+func (p *undoPlan) chooseStepLease(ctx context.Context, before, after *mvccpb.KeyValue) (int64, error) {
+	// A key keeps its kind until it is deleted.
+	if before == nil || before.CreateRevision == after.GetCreateRevision() {
+		return 0, nil
+	}
+	beforeKind, beforeErr := p.classifyKey(ctx, before)
+	afterKind, afterErr := p.classifyKey(ctx, after)
+	switch err := cmp.Or(beforeErr, afterErr); {
+	case err != nil:
+		return 0, err
+	case beforeKind == kindAmbiguous || afterKind == kindAmbiguous:
+		return ambiguityStepLease, nil
+	case beforeKind == kindItem && after == nil && p.submitsItems:
+		return submissionStepLease, nil
+	case beforeKind != afterKind:
+		return omissionStepLease, nil
+	}
+	return 0, nil
+}
+
+// No step writes a lease, so its Lease marks the steps of actionSubmit, actionOmitItem and actionOmitAmbiguous.
+// The last two write nothing, but let the continuation of an interrupted run report their keys.
 const (
 	submissionStepLease = -1
 	omissionStepLease   = -2
+	ambiguityStepLease  = -3
 )
 
 func isSubmissionStep(step *mvccpb.KeyValue) bool { return step.Lease == submissionStepLease }

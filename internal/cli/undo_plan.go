@@ -34,10 +34,14 @@ const (
 	actionSubmit undoAction = "submit"
 	// actionOmitItem leaves out a key that was an item on only one side of the undone revisions, which no put changes.
 	actionOmitItem undoAction = "omit-item"
+	// actionOmitAmbiguous leaves out a deleted key that may have been an item or data.
+	actionOmitAmbiguous undoAction = "omit-ambiguous"
 )
 
+func (a undoAction) isOmission() bool { return a == actionOmitItem || a == actionOmitAmbiguous }
+
 func (a undoAction) isWrite() bool {
-	return a != actionKeepChanged && a != actionKeepLeased && a != actionOmitItem
+	return a != actionKeepChanged && a != actionKeepLeased && !a.isOmission()
 }
 
 // undoPlan holds the writes that undo a range of revisions.
@@ -49,6 +53,9 @@ type undoPlan struct {
 	history   *undoHistory
 	// submitsItems chooses actionSubmit for the deleted items.
 	submitsItems bool
+	// ambiguousChoice is the value of --ambiguous-items, and lastUnmarkedRevision is 0 until a key needs it.
+	ambiguousChoice      string
+	lastUnmarkedRevision int64
 	// hasHistoryGap means that the changes since an interrupted run have been compacted.
 	hasHistoryGap bool
 	// file holds stepCount steps.
@@ -142,15 +149,17 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			after = pendingAfter
 			pendingAfter, _ = nextAfter()
 		}
-		if before != nil && after != nil && before.Lease == after.Lease && isItem(before) == isItem(after) && bytes.Equal(before.Value, after.Value) {
+		stepLease, err := p.chooseStepLease(ctx, before, after)
+		if err != nil {
+			return err
+		}
+		if before != nil && after != nil && before.Lease == after.Lease && stepLease == 0 && bytes.Equal(before.Value, after.Value) {
 			continue
 		}
 		step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
 		step.CreateRevision = int64(len(after.GetValue()))
-		if after == nil && isItem(before) && p.submitsItems {
-			step.Lease = submissionStepLease
-		} else if before != nil && isItem(before) != isItem(after) {
-			step.Lease = omissionStepLease
+		step.Lease = stepLease
+		if stepLease == omissionStepLease || stepLease == ambiguityStepLease {
 			step.Value = nil
 		}
 		action := p.getStepAction(step)
@@ -158,7 +167,7 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			action = actionKeepLeased
 		}
 		reportKey(action, key)
-		if action.isWrite() || action == actionOmitItem {
+		if action.isWrite() || action.isOmission() {
 			_, _ = protodelim.MarshalTo(steps, step)
 		}
 		if action.isWrite() {
@@ -199,6 +208,8 @@ func (p *undoPlan) getStepAction(step *mvccpb.KeyValue) undoAction {
 		return actionSubmit
 	case step.Lease == omissionStepLease:
 		return actionOmitItem
+	case step.Lease == ambiguityStepLease:
+		return actionOmitAmbiguous
 	case step.Version == 0:
 		return actionDelete
 	case step.ModRevision == 0:

@@ -41,6 +41,8 @@ type VersionInfo struct {
 	SupportedVersion fsm.Version `json:"supported_version,omitempty"`
 	// PromisedVersion exceeds ClusterVersion while a finalization is incomplete.
 	PromisedVersion fsm.Version `json:"promised_version,omitempty"`
+	// Version6Revision is 0 before cluster version 6. The items of queues that were submitted up to it have no mark.
+	Version6Revision int64 `json:"version_6_revision,omitempty"`
 
 	Certificates []health.Certificate `json:"certificates,omitempty"`
 	health.Placement
@@ -71,7 +73,7 @@ func (s *Service) RegisterVersion(router *rpc.Router, promises PromiseCollector,
 		return VersionInfo{
 			Release: version.GetRelease(), ClusterVersion: s.node.Machine.GetVersion(), SupportedVersion: fsm.NewestVersion,
 			PromisedVersion: promisedVersion, Certificates: listCertificates(), Placement: s.GetPlacement(), History: s.GetHistory(),
-			SpareReport: s.GetSpareReport(),
+			SpareReport: s.GetSpareReport(), Version6Revision: s.node.Machine.GetVersion6Revision(),
 		}, nil
 	}
 	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ VersionRequest) (VersionInfo, error) {

@@ -49,7 +49,7 @@ func (m *Machine) FindMaxHolderTTL() time.Duration {
 		return time.Duration(max(maxSeconds, maxLeaseSeconds)) * time.Second
 	}
 	for stored := range m.visitLeasedKeysAndContenders {
-		if stored.Lease != 0 && (m.GetVersion() < VersionTenures || stored.CreateRevision <= m.version6Revision) {
+		if stored.Lease != 0 && (m.GetVersion() < VersionTenures || stored.CreateRevision <= m.version6Revision.Load()) {
 			maxSeconds = max(maxSeconds, m.leases.Peek(stored.Lease).TTLSeconds)
 		}
 	}

@@ -95,7 +95,7 @@ func (m *Machine) Capture() *Capture {
 		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
-		version6Revision: m.version6Revision,
+		version6Revision: m.version6Revision.Load(),
 		queues:           m.queues.TakeSnapshot(),
 		lockCalls:        m.lockCalls.TakeSnapshot().Encode,
 	}
@@ -181,7 +181,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
 	// The section has been decoded once.
-	m.version6Revision, _ = wire.DecodeInt(sections[version4RevisionSection], 2)
+	version6Revision, _ := wire.DecodeInt(sections[version4RevisionSection], 2)
+	m.version6Revision.Store(version6Revision)
 	m.version.Store(uint32(version))
 	m.peakKeyCount = 0
 	m.publishTableBytes()

@@ -97,7 +97,7 @@ type Machine struct {
 	// version4Revision is the revision at which the cluster version became VersionContenders.
 	version4Revision int64
 	// version6Revision is that at which it became VersionTenures.
-	version6Revision int64
+	version6Revision atomic.Int64
 	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes
 	// since VersionContenders.
 	changeHash uint64

@@ -197,7 +197,7 @@ func (m *Machine) getItemCreatorID() kv.CreatorID {
 
 // mayHaveBeenItem tells a deleted item from deleted data, unless its key is older than the marks of getItemCreatorID.
 func (m *Machine) mayHaveBeenItem(deleted *kv.KeyValue) bool {
-	return deleted.CreatorID != 0 || m.GetVersion() < VersionTenures || deleted.CreateRevision <= m.version6Revision
+	return deleted.CreatorID != 0 || m.GetVersion() < VersionTenures || deleted.CreateRevision <= m.version6Revision.Load()
 }
 
 // internPolicy returns the policy of request, and shares its memory with the previous submission if it can.

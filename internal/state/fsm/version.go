@@ -36,6 +36,9 @@ const (
 // After a restart it is that of the snapshot until the log has been replayed.
 func (m *Machine) GetVersion() Version { return Version(m.version.Load()) }
 
+// GetVersion6Revision returns the revision at which the version became VersionTenures, or 0. Any goroutine may call it.
+func (m *Machine) GetVersion6Revision() int64 { return m.version6Revision.Load() }
+
 // RaiseVersion sets the cluster version, unless it is already as high. Every replica must call it at
 // the same position in the log. It panics if version is above NewestVersion, because later entries would diverge.
 func (m *Machine) RaiseVersion(version Version) {
@@ -46,7 +49,7 @@ func (m *Machine) RaiseVersion(version Version) {
 		m.version4Revision = m.store.GetRevision()
 	}
 	if m.GetVersion() < VersionTenures && version >= VersionTenures {
-		m.version6Revision = m.store.GetRevision()
+		m.version6Revision.Store(m.store.GetRevision())
 	}
 	m.version.Store(uint32(max(version, m.GetVersion())))
 }
