@@ -385,3 +385,19 @@ func TestLargeJobOutlastsTheHistoryOfItsResponse(t *testing.T) {
 		t.Errorf("the response of the deleted worker has the error %v, expected %v", err, ErrViewRevoked)
 	}
 }
+
+func TestClaimOnlyIfFreeIsRepeatedWhileGrantsAreDelayed(t *testing.T) {
+	m := newBurstMachine(t, VersionTenures, burstLimits)
+	for index := range burstLength {
+		m.applyRequest(buildLargeSubmit("q", fmt.Sprint(index)))
+	}
+	for index := range int64(burstLength - 1) {
+		m.claimItem("q", index+1)
+	}
+	request := buildClaim("q", burstLength)
+	request.OnlyIfFree = true
+	m.requireRefusal(request, rpctypes.ErrGRPCRequestTooManyRequests)
+	m.finishSweep()
+	response := decodeResponse[coordinationpb.ClaimResponse](t, m.applyRequest(request))
+	requireEqual(t, "the attempt of the last item", response.Job.GetAttempt(), 1)
+}

@@ -160,7 +160,7 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 		item = nil
 	} else if item == nil {
 		if request.IsOnlyIfFree {
-			return nil
+			return m.checkNoReadyItem(request.Name)
 		}
 		if m.exceedsQuotaLimit(MaxReserveBytes) {
 			// Several replicas have admitted a claim for the same item.
@@ -175,6 +175,15 @@ func (m *Machine) claimWithNewWorker(c *command.Decoded, request *wire.AcquireRe
 	}
 	m.beginLossRevision(target, m.store.GetRevision())
 	m.createWorker(put, newWorkerOrigin(c, request.ChecksLossRevision), item, &record)
+	return nil
+}
+
+// checkNoReadyItem makes a Claim with only_if_free retry while the backlog or a sweep delays the grants of name. Only
+// their end shows whether an item remains.
+func (m *Machine) checkNoReadyItem(name []byte) error {
+	if m.GetVersion() >= VersionTenures && m.queues.FindFirst(name, workqueue.StateReady) != nil {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	return nil
 }
 
