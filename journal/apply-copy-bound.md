@@ -19,6 +19,8 @@ At every version, a large job or description in a response is encoded outside ap
 
 A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery: one start with more memory. Its first trial failed, because the replicas saved the 2.5 GiB of history in a snapshot before the compaction arrived, and died again on loading that. A snapshot now waits while the history alone exceeds the memory (`replica/history_excess.go`).
 
+A tester (a model) that wrote none of the code found that delayed grants made a `Claim` with `only_if_free` report no job beside 140 unclaimed items, because a new worker never passes a waiting one. It now gets `too many requests` while its queue has a ready item (`TestClaimOnlyIfFreeIsRepeatedWhileGrantsAreDelayed`). Comparing the numbers of items and workers would not do, because waiting workers can be dead.
+
 ## Rejected and failed
 
 | Option | Why not |

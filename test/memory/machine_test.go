@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/platform/memory"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
@@ -260,5 +261,34 @@ func TestEndedLeasesCountUntilTheirSlotsAreReused(t *testing.T) {
 	}
 	if dataBytes := writer.GetDataBytes(); dataBytes != fullBytes {
 		t.Errorf("the same leases count %d bytes, expected %d as before", dataBytes, fullBytes)
+	}
+}
+
+func TestDeletedKeysAndLeasesLeaveTheQuota(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("it has one goroutine and a million keys")
+	}
+	const batchCount, leaseCount = 8000, 200_000
+	writer := newMachineWriter(t)
+	emptyBytes := writer.GetDataBytes()
+	for batch := range int64(batchCount) {
+		testutil.RequireNoError(t, addKeys(writer, 1+batch))
+	}
+	for leaseID := range int64(leaseCount) {
+		testutil.RequireNoError(t, grantLease(writer, 1+leaseID))
+	}
+	writer.ReclaimMemory()
+	for leaseID := range int64(leaseCount) {
+		testutil.RequireNoError(t, writer.sendRequest(command.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: 1 + leaseID}))
+	}
+	deleteAll := &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
+	testutil.RequireNoError(t, writer.sendRequest(command.KindDelete, deleteAll))
+	testutil.RequireNoError(t, writer.sendRequest(command.KindPut, &pb.PutRequest{Key: []byte("last")}))
+	store := writer.GetStore()
+	testutil.RequireNoError(t, store.Compact(store.GetRevision()))
+	for writer.ReclaimMemory() {
+	}
+	if remainingBytes := writer.GetDataBytes() - emptyBytes; remainingBytes > 1<<10 {
+		t.Errorf("the store counts %d bytes, expected only those of one key", remainingBytes)
 	}
 }

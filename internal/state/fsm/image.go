@@ -184,7 +184,6 @@ func (m *Machine) Restore(image kv.Image) error {
 	version6Revision, _ := wire.DecodeInt(sections[version4RevisionSection], 2)
 	m.version6Revision.Store(version6Revision)
 	m.version.Store(uint32(version))
-	m.peakKeyCount = 0
 	m.publishTableBytes()
 	if version < VersionContenders {
 		return m.indexRestoredMoves()

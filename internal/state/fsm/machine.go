@@ -103,8 +103,6 @@ type Machine struct {
 	changeHash uint64
 	// maxHolderTTLSeconds is the longest TTL of a lease that was renewed or held a contender since VersionCoordination.
 	maxHolderTTLSeconds int64
-	// peakKeyCount is the highest number of keys since the store was loaded.
-	peakKeyCount int64
 	// isImported marks state that was read from etcd, whose renewals left no record. An image does not hold it.
 	isImported bool
 
@@ -425,12 +423,17 @@ func (m *Machine) ReclaimMemoryIncrementally() (hasMore bool) {
 	return m.runMaintenance((*mvcc.Store).ReclaimMemoryIncrementally)
 }
 
-// runMaintenance holds leaseMutex during a pending deletion, which detaches keys from their leases.
+// runMaintenance holds leaseMutex during a pending deletion, which detaches keys from their leases, and while it
+// shrinks the table of leases.
 func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool) {
-	if m.store.HasPendingDeletion() {
+	needsShrink := m.leases.NeedsShrink()
+	if needsShrink || m.store.HasPendingDeletion() {
 		m.leaseMutex.Lock()
 		defer m.leaseMutex.Unlock()
-		defer m.publishTableBytes()
 	}
+	if needsShrink {
+		m.leases.Shrink()
+	}
+	defer m.publishTableBytes()
 	return maintain(m.store)
 }

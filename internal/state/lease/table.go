@@ -21,7 +21,7 @@ type Snapshot struct {
 	lockStates pagedArray[LockState]
 }
 
-// Table holds all leases. A *Lease is valid until that lease is removed or TakeSnapshot is called.
+// Table holds all leases. A *Lease is valid until that lease is removed, or TakeSnapshot or Shrink is called.
 type Table struct {
 	Snapshot
 	freeSlots, freeKeySets pagedArray[uint32]
@@ -43,11 +43,16 @@ type Table struct {
 
 // NewTable returns an empty table. getKey resolves the ID of an attached key.
 func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
-	table := &Table{slotIndexes: slotindex.New(), getKey: getKey}
-	for index := range table.queues {
-		table.queues[index].positions = &table.queuePositions
-	}
+	table := &Table{getKey: getKey}
+	table.initializeIndexes()
 	return table
+}
+
+func (t *Table) initializeIndexes() {
+	t.slotIndexes = slotindex.New()
+	for index := range t.queues {
+		t.queues[index].positions = &t.queuePositions
+	}
 }
 
 // DecodeTable returns a table with no attached keys from a sequence of encoded records.

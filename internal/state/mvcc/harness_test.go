@@ -194,7 +194,7 @@ func checkInvariants(t reporter, s *state) {
 
 	var live []recordRef
 	var usedBytes, deadBytes int64
-	allocatedBytes := int64(leafCount*leafBytes) + int64(s.keys.chunkCount)*keyChunkLength*keyEntryBytes
+	allocatedBytes := int64(leafCount*leafBytes) + int64(s.keys.getCapacity())*keyEntryBytes
 	for id := uint32(1); id <= s.slabs.lastID; id++ {
 		b := s.slabs.table.getElement(uint64(id))
 		if b == nil {

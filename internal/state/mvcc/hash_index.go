@@ -196,6 +196,7 @@ func (s *state) removeHashSlot(keyHash uint64, id KeyID) {
 
 func (s *state) allocateSegment(size int, depth uint) *hashSegment {
 	s.allocatedBytes.Add(int64(size) * hashSlotBytes)
+	s.hashSlotCount.Add(int64(size))
 	slots := make([]uint64, size)
 	if uintptr(unsafe.Pointer(&slots[0]))%slotArrayAlignment != 0 {
 		panic(fmt.Sprintf("mvcc: hash slots are at %p, expected a multiple of %d", slots, slotArrayAlignment))
@@ -217,6 +218,7 @@ func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32)
 		halves[1] = s.allocateSegment(len(old.slots), old.depth+1)
 	}
 	s.allocatedBytes.Add(-int64(len(old.slots)) * hashSlotBytes)
+	s.hashSlotCount.Add(-int64(len(old.slots)))
 	for _, slot := range old.slots {
 		if KeyID(slot) != 0 {
 			*halves[slot>>(63-old.depth)&1].reserveSlot(uint32(slot >> 32)) = slot

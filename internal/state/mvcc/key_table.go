@@ -31,7 +31,7 @@ type keyEntry struct {
 func (e *keyEntry) getHead() recordRef      { return recordRef(e.head.Load()) }
 func (e *keyEntry) getLastSequence() uint64 { return e.lastEvent.Load() >> chainDepthBits }
 
-// keyTable maps key IDs to entries. It keeps the size of the highest key count so far.
+// keyTable maps key IDs to entries. Only chunks without a used ID are released.
 type keyTable struct {
 	chunks  sharedTable[*[keyChunkLength]keyEntry]
 	_       cacheline.Padding
@@ -39,14 +39,22 @@ type keyTable struct {
 	// growthMutex guards chunkCount and the growth of chunks among the workers of Restore.
 	growthMutex sync.Mutex
 	chunkCount  uint64
+	// releasedChunks are the indexes at which chunks has releasedKeyChunk.
+	releasedChunks []uint64
+	// peakUsedCount is the highest number of used IDs since the last search for unused chunks.
+	peakUsedCount int
 }
 
 // keyIDPool is a stack of unused IDs, in nonempty batches.
-type keyIDPool [][]KeyID
+type keyIDPool struct {
+	batches [][]KeyID
+	idCount int
+}
 
 func (p *keyIDPool) addIDs(ids []KeyID) {
 	if len(ids) > 0 {
-		*p = append(*p, ids)
+		p.batches = append(p.batches, ids)
+		p.idCount += len(ids)
 	}
 }
 
@@ -67,14 +75,15 @@ func (s *state) allocateKey(pool *keyIDPool) (KeyID, *keyEntry) {
 }
 
 func (s *state) takeKeyID(pool *keyIDPool) KeyID {
-	if len(*pool) == 0 {
+	if pool.idCount == 0 && !s.reuseKeyChunks(pool) {
 		pool.addIDs(s.addKeyChunk())
 	}
-	top := len(*pool) - 1
-	batch := (*pool)[top]
-	if (*pool)[top] = batch[1:]; len(batch) == 1 {
-		(*pool)[top], *pool = nil, (*pool)[:top]
+	top := len(pool.batches) - 1
+	batch := pool.batches[top]
+	if pool.batches[top] = batch[1:]; len(batch) == 1 {
+		pool.batches[top], pool.batches = nil, pool.batches[:top]
 	}
+	pool.idCount--
 	return batch[0]
 }
 
@@ -88,6 +97,10 @@ func (s *state) addKeyChunk() []KeyID {
 	s.keys.chunks.setElement(s.keys.chunkCount, new([keyChunkLength]keyEntry))
 	s.keys.chunkCount++
 	s.allocatedBytes.Add(keyChunkLength * keyEntryBytes)
+	return listChunkIDs(firstID)
+}
+
+func listChunkIDs(firstID uint64) []KeyID {
 	ids := make([]KeyID, 0, keyChunkLength)
 	for id := max(firstID, 1); id < firstID+keyChunkLength; id++ {
 		ids = append(ids, KeyID(id))

@@ -114,6 +114,7 @@ func (s *Store) runMaintenance(budget workUnits) (hasMore bool) {
 	budget = budget/2 + current.expireEvents(budget-budget/2)
 	budget = current.expireEvents(current.cleanSlabs(budget))
 	current.releaseEpochs()
+	current.releaseKeyChunks()
 	current.lastFound, current.prefetchedKeyCount = foundKey{}, 0
 	c := &current.cleaner
 	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence || s.HasPendingDeletion()

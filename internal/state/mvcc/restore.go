@@ -95,7 +95,11 @@ func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyID, Ke
 
 // releasePools moves the workers' unused key IDs to the key table.
 func (r *restorer) releasePools() {
-	r.keys.freeIDs = append(r.keys.freeIDs, slices.Concat(r.pools...)...)
+	for _, pool := range r.pools {
+		for _, batch := range pool.batches {
+			r.keys.freeIDs.addIDs(batch)
+		}
+	}
 	clear(r.pools)
 }
 

@@ -87,7 +87,7 @@ type state struct {
 
 	_                                                    cacheline.Padding
 	liveBytes, historyBytes, totalHistoryBytes, keyCount atomic.Int64
-	allocatedBytes                                       atomic.Int64
+	allocatedBytes, hashSlotCount                        atomic.Int64
 	lastGrantRevision                                    atomic.Int64
 	_                                                    cacheline.Padding
 

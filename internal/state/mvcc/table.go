@@ -1,6 +1,9 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // sharedTable is an array with one writer and lock-free readers, which grows at its end and shrinks at its start. It is flat, because each
 // level of pointers is a cache miss in every lookup. Elements are not atomic: a reader must learn of an index through
@@ -35,6 +38,16 @@ func (t *sharedTable[T]) setElement(index uint64, element T) {
 		t.window.Store(window)
 	}
 	window.elements[index-window.firstIndex] = element
+}
+
+// replaceElements sets the elements at indexes, which readers may have, to the results of getElement. It copies the table.
+func (t *sharedTable[T]) replaceElements(indexes []uint64, getElement func() T) {
+	window := *t.window.Load()
+	window.elements = slices.Clone(window.elements)
+	for _, index := range indexes {
+		window.elements[index-window.firstIndex] = getElement()
+	}
+	t.window.Store(&window)
 }
 
 // trimElement removes the element at index, which must be the lowest remaining index.
