@@ -83,6 +83,31 @@ async def test_absorbed_cancellation_of_child_task_is_repeated(
 
 
 @run_async
+async def test_close_of_iterator_stops_block_before_release(deployment: Deployment, client: quorate.Client) -> None:
+    is_working = asyncio.Event()
+    was_held_at_exit: list[bool] = []
+
+    async def run_job() -> None:
+        async with await anext(jobs) as job:
+            is_working.set()
+            try:
+                await asyncio.sleep(TIMEOUT)
+            finally:
+                await asyncio.sleep(0.1)
+                was_held_at_exit.append(bool(client.get_key(job.key)))
+
+    client.get_queue("q").submit_items("scene")
+    async with deployment.create_async_client() as tasks:
+        jobs = tasks.get_queue("q").iterate_jobs()
+        worker = asyncio.create_task(run_job())
+        await is_working.wait()
+        await jobs.close()
+        with pytest.raises(quorate.ClosedError):
+            await worker
+    assert was_held_at_exit == [True]
+
+
+@run_async
 async def test_transfer_stops_only_unrelated_block(deployment: Deployment, client: quorate.Client) -> None:
     async def transfer_lock(lock: quorate.aio.Lock) -> None:
         await lock.transfer_to_lease(client.open_session().lease_id)

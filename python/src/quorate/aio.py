@@ -202,6 +202,10 @@ class JobIterator(BaseJobIterator[Job], AsyncResource):
         job._iterating_task = asyncio.current_task()
         return job
 
+    async def _stop_other_blocks(self, caller_id: int) -> None:
+        scopes = [scope for scope in active_scopes.copy() if scope.ownership is self._iteration.worker]
+        await stop_blocks(scopes, caller_id, "the iteration has ended")
+
 
 class WorkQueue(BaseWorkQueue[Job, JobIterator], AsyncInterface):
     _job_type = Job
