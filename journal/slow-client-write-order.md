@@ -12,7 +12,7 @@
 
 **Cost.** Each write of such a client delays the proxy's other reads and writes by its two PINGs, up to 3 s. Renewals do not wait.
 
-A tester (a model) that wrote none of the code measured that cost. Beside one writer with 600 ms of delay, the others' longest call rose from 106 ms to 1.2 s (`TestKnownIssueSlowWriterDelaysOtherWorkers`). The fix stays, because an overwritten value is worse. With 1 s of delay or more, `--replace` can refuse that writer's put as not executed, as in 0.5 (`TestKnownIssueReplacementRefusesWriteOfVerySlowWorker`).
+A tester (a model) that wrote none of the code measured that cost. Beside one writer with 600 ms of delay, the others' longest call rose from 106 ms to 1.2 s (`TestKnownIssueSlowWriterDelaysOtherWorkers`). The fix stays, because an overwritten value is worse. With 1 s of delay or more, `--replace` can refuse that writer's put as not executed, as in 0.5 (`TestKnownIssueReplacementRefusesWriteOfVerySlowWorker`). The cause is the limit of 3 s: with 9 s that test passed. It was not raised, because a frozen writer would then hold all calls of the successor for that long.
 
 **What no proxy can do.** An intermediary that answers PINGs, and a library that reports a timeout before it cancels, hide the cancellation. The manual now states both conditions.
 
