@@ -466,6 +466,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [python-close-beside-holder](python-close-beside-holder.md) | Closing a Python client released a lock under another task |
 | [python-enum-name](python-enum-name.md) | A Python lock that an Enum member named had two holders |
 | [python-finalizer-deadlock](python-finalizer-deadlock.md) | A finalizer or a signal handler deadlocked the Python package |
+| [python-iterator-close](python-iterator-close.md) | Closing an asyncio job iterator released a job under its block |
 | [python-iterator-end](python-iterator-end.md) | Python's job iterator ended silently |
 | [python-large-list](python-large-list.md) | A large list stopped a Python client's renewals |
 | [python-lost-release](python-lost-release.md) | Python doubted a lock that was held until its release |
