@@ -22,6 +22,8 @@ All but the last point act before the proposal, so they hold at every cluster ve
 - **A `Complete` that is certain to fail is proposed,** so that its caller learns of the lost job and not of the quota.
 - **From version 6, apply refuses** a new waiting worker and a new arrival at a barrier once the keys and values exceed the quota by 32 MiB. That ends the races between replicas.
 
+Release 0.5 filled a quota of 64 MiB on three replicas with 256 items. After the upgrade, 40 `queue work` processes emptied the queue in 3 to 5 s, with results as large as the items: one run at version 6, one at version 5, and one at version 5 with the workers of 0.5.
+
 **Rejected.** A check of each transaction in apply would not protect an unfinalized cluster. A ceiling that follows the lowest size seen would rise with every restart. A fixed limit on waiting workers would let the idle workers of other queues keep a full one from being emptied.
 
 **What remains.** Each replica charges only its own commands, so each can add its 8 MiB once. Before version 6, replicas that race for one item can each add a waiting worker, and a reset of a barrier can be followed by one arrival from each.

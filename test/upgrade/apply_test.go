@@ -30,6 +30,7 @@ var version6Scenarios = []applyScenario{
 	{"tenures", (*logRecorder).applyTenureScenario},
 	{"copies", (*logRecorder).applyCopyScenario},
 	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
+	{"reserve of the quota", (*logRecorder).applyReserveScenario},
 	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
 	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},
 }
