@@ -100,6 +100,21 @@ func (s *faultStore) VisitObjects(ctx context.Context, directory, afterName stri
 	}
 }
 
+func (s *faultStore) VisitVersions(ctx context.Context, directory, afterName string) iter.Seq2[objectstore.ObjectVersion, error] {
+	return func(yield func(objectstore.ObjectVersion, error) bool) {
+		if err := s.applyFault(ctx, ""); err != nil {
+			yield(objectstore.ObjectVersion{}, err)
+			return
+		}
+		for object, err := range s.Store.VisitVersions(ctx, directory, afterName) {
+			s.listedCount.Add(1)
+			if !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
 func openFaultStore(t *testing.T, location string) *faultStore {
 	return &faultStore{Store: testutil.RequireResult(objectstore.Open(location))(t)}
 }
