@@ -14,6 +14,16 @@
 2. The load creates each contender at once, and lists pointers.
 3. Transfers get the formula's term for the state. A received snapshot also gets the 256 MiB of the queues, which that follower does not use. The collector's limit is the formula, and rises toward 90% only to stay 8% above the reachable memory.
 
+**Peaks** in MiB, of one run each, with each process in a memory cgroup of its limit. The standby follows a full store of keys, and then replays copies of twice the limit.
+
+| Limit | Formula | Kinds of state | Highest of three replicas | Standby | Its leader |
+|---|---|---|---|---|---|
+| 1 GiB | 921 | Eleven of seventeen | 894 | 777 | 899 |
+| 3 GiB | 2,763 | Keys, groups | 2,288 | 2,131 | 2,440 |
+| 8 GiB | 7,224 | Keys, groups, items with long IDs | 6,233 | 5,910 | 6,186 |
+
+The rebuilt follower with groups now peaks at 4,672. The first run of that case timed out during its second load, because builds shared its four cores.
+
 **Rejected.**
 
 | Option | Why not |
