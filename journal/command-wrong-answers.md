@@ -23,7 +23,7 @@
 |---|---|---|
 | `user passwd` printed `password changed` for a user of `--no-password`, and set none | Apply ignores the hash, as etcd does | The replica refuses it before the proposal |
 | `grant-permission write` after `read` removed the read permission without a word | A role has one permission per range, as in etcd | The output names the replaced one. Merging them would leave no way to narrow a permission |
-| `dev` never became ready on the directory of a cluster of another size | The further replicas are no members | It refuses, and names the size |
+| `dev` never became ready on the directory of a cluster of another size | The further replicas are no members | It refuses, and names the size. It starts an erased directory without the former witnesses, for whose members it would wait |
 | `locks` printed 4 GB for one long key | Every row was padded to it | Every table leaves a row with over 1 KiB of cells unaligned |
 
 The tests are `TestCommandsRefuseOrNameWhatHasNoEffect` and `TestLongLockNamePadsNoOtherRow`.

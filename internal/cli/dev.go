@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/launcher"
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/memory"
 )
 
@@ -64,23 +66,37 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 	if d.replicaCount < 1 || d.replicaCount > devMaxReplicas {
 		return fmt.Errorf("--replicas is %d, expected 1 to %d", d.replicaCount, devMaxReplicas)
 	}
-	if err := d.checkStoredReplicaCount(); err != nil {
+	hasData, err := d.checkStoredReplicaCount()
+	if err != nil {
 		return err
 	}
 	if err := d.checkPorts(); err != nil {
 		return err
 	}
-	if d.dataDirectory == "" {
+	isTemporary := d.dataDirectory == ""
+	if isTemporary {
 		directory, err := os.MkdirTemp("", "quorate-dev-")
 		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(directory)
 		d.dataDirectory = directory
-		witnessDirectory := filepath.Join("/dev/shm", filepath.Base(directory))
-		defer os.RemoveAll(witnessDirectory)
-		d.serveFlags = append([]string{"--witness-dir", witnessDirectory}, d.serveFlags...)
 	}
+	absolutePath, err := filepath.Abs(d.dataDirectory)
+	if err != nil {
+		return err
+	}
+	witnessDirectory := fmt.Sprintf("/dev/shm/quorate-dev-%d-%.8x", os.Geteuid(), sha256.Sum256([]byte(absolutePath)))
+	// Otherwise the replicas would wait for the members of an erased cluster.
+	if !hasData {
+		if err := os.RemoveAll(witnessDirectory); err != nil {
+			return err
+		}
+	}
+	if isTemporary {
+		defer os.RemoveAll(witnessDirectory)
+	}
+	d.serveFlags = append([]string{"--witness-dir", witnessDirectory}, d.serveFlags...)
 	if err := os.MkdirAll(d.dataDirectory, 0o700); err != nil {
 		return err
 	}
@@ -110,7 +126,16 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 		endpoints, processes = append(endpoints, member.ClientAddress), append(processes, process)
 		running.Go(func() { exits <- process.DescribeExit() })
 	}
-	err := launcher.WaitUntilReady(ctx, processes, func(index int) error { return launcher.CheckReady(ctx, endpoints[index], nil) })
+	const reportDelay = 10 * time.Second
+	reportTime := clock.ReadMonotonic() + reportDelay
+	err = launcher.WaitUntilReady(ctx, processes, func(index int) error {
+		err := launcher.CheckReady(ctx, endpoints[index], nil)
+		if now := clock.ReadMonotonic(); err != nil && now > reportTime {
+			fmt.Fprintf(output, "waiting for %s: %v\n", members[index].Name, err)
+			reportTime = now + reportDelay
+		}
+		return err
+	})
 	switch {
 	case ctx.Err() != nil:
 		return nil
@@ -123,11 +148,11 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 
 // checkStoredReplicaCount refuses the directory of a cluster of another size, which would never become ready.
 // It counts the logs, because a replica's directory may have been erased.
-func (d *devCluster) checkStoredReplicaCount() error {
+func (d *devCluster) checkStoredReplicaCount() (hasData bool, err error) {
 	if d.dataDirectory == "" {
-		return nil
+		return false, nil
 	}
-	storedCount, hasData := 0, false
+	storedCount := 0
 	for index := range devMaxReplicas {
 		path := filepath.Join(d.dataDirectory, launcher.FormatMemberName(index))
 		if _, err := os.Stat(path + ".log"); err == nil {
@@ -137,10 +162,10 @@ func (d *devCluster) checkStoredReplicaCount() error {
 		hasData = hasData || err == nil
 	}
 	if hasData && storedCount != 0 && storedCount != d.replicaCount {
-		return fmt.Errorf("--data-dir %s has a cluster of %d replicas: pass --replicas %d, or another directory",
+		return true, fmt.Errorf("--data-dir %s has a cluster of %d replicas: pass --replicas %d, or another directory",
 			d.dataDirectory, storedCount, storedCount)
 	}
-	return nil
+	return hasData, nil
 }
 
 // checkPorts keeps another server on the same ports from passing as a ready replica.

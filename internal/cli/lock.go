@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -63,7 +64,11 @@ func newLockCommand() *cobra.Command {
 		acquire := func(store *client.Client, ctx context.Context, _ string) (*client.Lock, error) {
 			return resources.acquireNames(ctx, store, names)
 		}
-		defer options.passOnKeyboardInterrupt()
+		interrupts := make(chan os.Signal, 1)
+		if !signal.Ignored(syscall.SIGINT) {
+			signal.Notify(interrupts, syscall.SIGINT)
+			defer options.passOnKeyboardInterrupt(interrupts)
+		}
 		return options.runAsHolder(command, names[0], acquire, func(holder *client.Lock) error {
 			err := options.runUnderGuard(command, holder, *program)
 			if resources.transfers && holder.Context().Err() == nil {
@@ -89,14 +94,20 @@ func notifyOfTermination(ctx context.Context) (context.Context, context.CancelFu
 	return ctx, stopSignals
 }
 
-// passOnKeyboardInterrupt follows the release. Ctrl-C has reached only the command, so a script would run its next line.
-func (o *holderOptions) passOnKeyboardInterrupt() {
-	if o.wasInterruptedByKeyboard && !signal.Ignored(syscall.SIGINT) {
-		signal.Reset(syscall.SIGINT)
-		_ = syscall.Kill(0, syscall.SIGINT)
-		// Another thread may handle the signal, and a shell stops only if its child has died of it.
-		time.Sleep(time.Second)
+// passOnKeyboardInterrupt follows the release. After Ctrl-C, a script stops only if it has received SIGINT, and its
+// child has died of that. interrupts has the signal if it went to this process's group instead of the command's.
+func (o *holderOptions) passOnKeyboardInterrupt(interrupts chan os.Signal) {
+	const ownGroupID = 0
+	targetID := os.Getpid()
+	if o.wasInterruptedByKeyboard && o.hasDiedOfInterrupt {
+		targetID = ownGroupID
+	} else if len(interrupts) == 0 || !supervisor.HasTerminal() {
+		return
 	}
+	signal.Reset(syscall.SIGINT)
+	_ = syscall.Kill(targetID, syscall.SIGINT)
+	// Another thread may handle the signal.
+	time.Sleep(time.Second)
 }
 
 // runUnderGuard runs program as the child of a guard process. All its descendants end before the lock is released or can expire.
@@ -123,6 +134,7 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 	}
 	exitCode, err := job.WaitForCommand(ctx)
 	o.wasInterruptedByKeyboard = job.WasInterruptedByKeyboard()
+	o.hasDiedOfInterrupt = job.HasDiedOfInterrupt()
 	if errors.Is(err, supervisor.ErrNotStarted) {
 		// The guard has printed the cause.
 		return fmt.Errorf("%w: %w", err, exitCommandNotFound)

@@ -44,6 +44,8 @@ type holderOptions struct {
 	suspensionTimeout time.Duration
 	// wasInterruptedByKeyboard means that Ctrl-C has ended the last command of runUnderGuard.
 	wasInterruptedByKeyboard bool
+	// hasDiedOfInterrupt means that SIGINT has ended that command.
+	hasDiedOfInterrupt bool
 }
 
 func addHolderFlags(command *cobra.Command) *holderOptions {

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 )
 
@@ -103,30 +104,40 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 
 // waitAsSuccessor announces a new lease in key after each outage that has ended the former one's session.
 func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*client.Lock, error) {
-	for formerLease := clientv3.NoLease; ; {
-		session, err := store.NewSession(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if formerLease != clientv3.NoLease {
+	var leaseID clientv3.LeaseID
+	attemptAdoption := func() (*client.Lock, error) {
+		if leaseID != clientv3.NoLease {
 			// This deletes key, and releases a lock that was transferred meanwhile.
-			request := &etcdserverpb.LeaseRevokeRequest{ID: int64(formerLease)}
+			request := &etcdserverpb.LeaseRevokeRequest{ID: int64(leaseID)}
 			_, err := etcdserverpb.NewLeaseClient(store.GetConnection()).LeaseRevoke(ctx, request)
 			if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
 				return nil, err
 			}
 		}
-		formerLease = session.GetLease()
+		session, err := store.NewSession(ctx)
+		if err != nil {
+			return nil, err
+		}
+		leaseID = session.GetLease()
 		response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-			Then(clientv3.OpPut(key, "", clientv3.WithLease(formerLease))).Commit()
+			Then(clientv3.OpPut(key, "", clientv3.WithLease(leaseID))).Commit()
 		if err != nil {
 			return nil, err
 		}
 		if !response.Succeeded {
 			return nil, fmt.Errorf("the key %q exists, so another successor already waits", key)
 		}
-		if holder, err := session.AdoptLock(ctx); !errors.Is(err, client.ErrLeaseUnconfirmed) {
+		return session.AdoptLock(ctx)
+	}
+	for {
+		holder, err := attemptAdoption()
+		isOutage := errors.Is(err, client.ErrLeaseUnconfirmed) || errors.Is(err, rpctypes.ErrLeaseNotFound) ||
+			errors.Is(err, client.ErrOutcomeUnknown) || isUnavailable(err)
+		if !isOutage {
 			return holder, err
+		}
+		if !clock.SleepUnlessDone(ctx, retryInterval) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

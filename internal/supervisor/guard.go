@@ -72,6 +72,8 @@ type guardReport struct {
 	HasStartFailed bool
 	// HasLaterOutput means that the command has exited while other processes could still add to its output.
 	HasLaterOutput bool
+	// HasDiedOfInterrupt means that SIGINT has ended the command.
+	HasDiedOfInterrupt bool
 }
 
 // ErrNotStarted means that the guard could not execute the command.
@@ -167,7 +169,7 @@ func (g *guard) enforceSchedules(
 			}
 			if !status.Stopped() {
 				exitCode, hasExitCode = getExitCode(status), true
-				g.reportOutputWriters(schedule)
+				g.reportExit(status, schedule)
 				// Usually no process remains, and the search for descendants is not needed.
 				continue
 			}
@@ -207,8 +209,11 @@ func (g *guard) enforceSchedules(
 	}
 }
 
-// reportOutputWriters follows the command's exit. One after SIGTERM vouches for what that signal did to its output.
-func (g *guard) reportOutputWriters(schedule guardSchedule) {
+// reportExit follows the command's exit. One after SIGTERM vouches for what that signal did to its output.
+func (g *guard) reportExit(status syscall.WaitStatus, schedule guardSchedule) {
+	if status.Signal() == syscall.SIGINT {
+		g.sendReport(guardReport{HasDiedOfInterrupt: true})
+	}
 	if schedule.IsOutputOpen && !g.isTerminated && hasChildren() {
 		g.sendReport(guardReport{HasLaterOutput: true})
 	}

@@ -48,8 +48,8 @@ type Supervisor struct {
 	// outputPipe is nil without Command.Output. outputEnd is closed when all of its data has been copied, or after an error.
 	outputPipe *os.File
 	outputEnd  chan struct{}
-	// hasLaterOutput is guardReport.HasLaterOutput.
-	hasLaterOutput bool
+	// hasLaterOutput and hasDiedOfInterrupt are those of guardReport.
+	hasLaterOutput, hasDiedOfInterrupt bool
 
 	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
 	isLost                bool
@@ -193,6 +193,8 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 				reports = nil
 			}
 			s.handleReport(report)
+		case <-s.job.terminalRequests:
+			s.job.handleTerminalRequest()
 		case <-s.outputEnd:
 			s.outputEnd = nil
 			s.schedule.IsOutputOpen = false
@@ -234,6 +236,9 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 // Ctrl-C signals only the process group that has the terminal, so this process has then received no signal.
 func (s *Supervisor) WasInterruptedByKeyboard() bool { return s.wasInterruptedByKeyboard }
 
+// HasDiedOfInterrupt reports whether SIGINT has ended the command, which may also exit with that code by itself.
+func (s *Supervisor) HasDiedOfInterrupt() bool { return s.hasDiedOfInterrupt }
+
 func (s *Supervisor) updateSchedule() {
 	// The last tenth of the TTL covers NTP's largest slew, 1/12.
 	if !s.isLost {
@@ -248,6 +253,8 @@ func (s *Supervisor) handleReport(report guardReport) {
 	switch {
 	case report.HasStartFailed:
 		s.startErr = ErrNotStarted
+	case report.HasDiedOfInterrupt:
+		s.hasDiedOfInterrupt = true
 	case report.HasLaterOutput:
 		s.hasLaterOutput = true
 	case report.IsOverdue:

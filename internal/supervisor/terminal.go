@@ -17,16 +17,41 @@ type jobControl struct {
 	isLent bool
 	// stoppedGroupID is the group of a command that resumeCommand must continue, or 0.
 	stoppedGroupID int
+	// terminalRequests receives SIGTTIN and SIGTTOU if the output is a pipe, whose reader may need the terminal.
+	terminalRequests chan os.Signal
 }
 
 // openJobControl lends the terminal from the start only if it is the command's input. Otherwise
 // this may be a background command of a script, and the command gets the terminal when it needs it.
-// The same holds if the output is a pipe, whose reader may be a pager in this process's group.
 func openJobControl(input *os.File) *jobControl {
 	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	output, err := os.Stdout.Stat()
-	isPiped := err == nil && output.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
-	return &jobControl{terminal: terminal, isLent: input == os.Stdin && !isPiped && isInForeground(syscall.Stdin)}
+	j := &jobControl{terminal: terminal, isLent: input == os.Stdin && isInForeground(syscall.Stdin)}
+	j.terminalRequests = make(chan os.Signal, 1)
+	if output, err := os.Stdout.Stat(); j.isLent && err == nil && output.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		signal.Notify(j.terminalRequests, syscall.SIGTTIN, syscall.SIGTTOU)
+	}
+	return j
+}
+
+// handleTerminalRequest returns the terminal to this process's group, in which a pager has been stopped for using it.
+func (j *jobControl) handleTerminalRequest() {
+	if j.isLent || isInForeground(j.terminal) {
+		j.reclaimTerminal()
+		_ = syscall.Kill(0, syscall.SIGCONT)
+	} else {
+		// The job is in the background.
+		_ = syscall.Kill(0, syscall.SIGTSTP)
+	}
+}
+
+// HasTerminal reports whether the keyboard's signals reach this process.
+func HasTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer terminal.Close()
+	return isInForeground(int(terminal.Fd()))
 }
 
 func isInForeground(terminal int) bool {
@@ -70,6 +95,10 @@ func (j *jobControl) reclaimTerminal() {
 }
 
 func (j *jobControl) closeTerminal() {
+	if j.isLent && len(j.terminalRequests) > 0 {
+		j.handleTerminalRequest()
+	}
 	j.reclaimTerminal()
+	signal.Stop(j.terminalRequests)
 	_ = unix.Close(j.terminal)
 }

@@ -107,3 +107,27 @@ func TestKeyboardInterruptOfLockCommandEndsScript(t *testing.T) {
 	terminal.waitForLog("started\nscript ended")
 	cluster.WaitForKeyCount(t, c.NewClient(), "job/", 0)
 }
+
+func TestNestedCommandReadsTerminalBeforePipe(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`"$0" lock a -- "$0" lock b -- sh -c 'read line; echo "$line"' | cat >> "$1"; echo "codes ${PIPESTATUS[*]}" >> "$1"`)
+	terminal.writeInput("input\n")
+	terminal.waitForLog("input\ncodes 0 0")
+}
+
+func TestKeyboardInterruptOfRedirectedLockCommandEndsScript(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}), `trap 'echo "script ended" >> "$1"' EXIT; `+
+		`bash -c '"$0" lock job -- sh -c "echo started; exec sleep 90" < /dev/null; echo "next line"' "$0" >> "$1"`)
+	terminal.waitForLog("started")
+	terminal.writeInput("\x03")
+	terminal.waitForLog("started\nscript ended")
+}
+
+func TestExitCodeOfInterruptDoesNotEndScript(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`bash -c '"$0" lock job -- sh -c "exit 130"; echo "code $?"' "$0" >> "$1"`)
+	terminal.waitForLog("code 130")
+}

@@ -200,6 +200,18 @@ func TestDevStartsAndStopsAllReplicas(t *testing.T) {
 	}
 }
 
+func TestDevStartsSmallerClusterInErasedDirectory(t *testing.T) {
+	t.Parallel()
+	basePort, directory := findFreeBasePort(t, 30), filepath.Join(t.TempDir(), "data")
+	for _, replicaCount := range []string{"3", "1"} {
+		dev := cluster.NewProcess(t, "dev", "dev", "--replicas", replicaCount, "--base-port", fmt.Sprint(basePort), "--data-dir", directory)
+		dev.Start()
+		dev.WaitForLog("ready: ")
+		dev.Stop()
+		testutil.RequireNoError(t, os.RemoveAll(directory))
+	}
+}
+
 func TestReplicaWithoutIdentitySaysWhatItWaitsFor(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{UseTLS: true})
