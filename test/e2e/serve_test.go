@@ -200,8 +200,8 @@ func TestDevStartsAndStopsAllReplicas(t *testing.T) {
 	}
 }
 
+// It is not parallel, because findFreeBasePort reserves nothing.
 func TestDevStartsSmallerClusterInErasedDirectory(t *testing.T) {
-	t.Parallel()
 	basePort, directory := findFreeBasePort(t, 30), filepath.Join(t.TempDir(), "data")
 	for _, replicaCount := range []string{"3", "1"} {
 		dev := cluster.NewProcess(t, "dev", "dev", "--replicas", replicaCount, "--base-port", fmt.Sprint(basePort), "--data-dir", directory)
