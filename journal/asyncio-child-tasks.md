@@ -13,3 +13,5 @@
 **Cost.** It reads private attributes of asyncio, and was tested on Python 3.11 only. Without them, only the block's task is canceled. Each iteration of the loop that cancels a block scans all tasks once.
 
 **Test.** `test_absorbed_cancellation_of_child_task_is_repeated`.
+
+**A third tester** found that a `gather` in a `TaskGroup` still escaped if the group's body was running, since the block then awaits none of its tasks. The first cancellation now records the tasks of every group that the block's task has entered. It adopts those of the groups that this cancellation aborts, which leaves a group around the block alone. Test: `test_lost_lock_stops_only_tasks_of_groups_inside_its_block`.

@@ -12,7 +12,7 @@
 
 Failing every job that leaves a process was the other option. It would have failed the scripts with a filter for ever, and those that leave a harmless daemon.
 
-The first version let the guard fail the job if it had signaled a remaining process. A second tester signaled the worker and all its descendants, as systemd does, and 12 of 30 results were truncated: the filter died before the guard knew of the signal. The guard now only reports that processes outlived the command, and the worker checks for a signal after its last round trip. A command that exits with 0 after it was told to stop still completes its job.
+The first version let the guard fail the job if it had signaled a remaining process. A second tester signaled the worker and all its descendants, as systemd does, and 12 of 30 results were truncated: the filter died before the guard knew of the signal. The guard now only reports that processes outlived the command, and the worker checks for a signal after its last round trip. A command that exits with 0 after it was told to stop still completes its job, unless its standard output was then a pipe to a filter, which that signal has ended. A third tester found that case (`TestJobWhoseFilterIsTerminatedIsNotCompleted`).
 
 **Cost.** With `--output-prefix`, a background process that keeps the standard output now delays the completion, as it delays `$(...)` in a shell.
 

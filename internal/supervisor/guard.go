@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -70,7 +71,8 @@ type guardReport struct {
 	IsFinished bool
 	// HasStartFailed means that the guard could not execute the command.
 	HasStartFailed bool
-	// HasLaterOutput means that the command has exited while other processes could still add to its output.
+	// HasLaterOutput means that the command has exited while other processes could still add to its output,
+	// or that it was terminated together with a filter of its output.
 	HasLaterOutput bool
 	// HasDiedOfInterrupt means that SIGINT has ended the command.
 	HasDiedOfInterrupt bool
@@ -118,10 +120,11 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	if err := child.Start(); err != nil {
 		return 0, reportStartFailure(reportPipe, err)
 	}
+	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	if schedule.IsOutputOpen {
+		g.outputName = readOutputName(os.Getpid())
 		os.Stdout.Close()
 	}
-	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	g.retainer.lockDescription = description
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
@@ -143,6 +146,8 @@ type guard struct {
 	bindings    groupBindings
 	retainer    lockRetainer
 	suspension  suspension
+	// outputName is the readOutputName of the pipe of Command.Output.
+	outputName string
 	// isTerminated means that the time for SIGTERM has passed.
 	isTerminated bool
 }
@@ -209,7 +214,7 @@ func (g *guard) enforceSchedules(
 	}
 }
 
-// reportExit follows the command's exit. One after SIGTERM vouches for what that signal did to its output.
+// reportExit follows the command's exit. terminateIfDue has judged the output of one after SIGTERM.
 func (g *guard) reportExit(status syscall.WaitStatus, schedule guardSchedule) {
 	if status.Signal() == syscall.SIGINT {
 		g.sendReport(guardReport{HasDiedOfInterrupt: true})
@@ -252,6 +257,10 @@ func (g *guard) terminateIfDue(schedule guardSchedule, now time.Duration, hasExi
 		return killTime
 	}
 	g.isTerminated = true
+	// The signal ends a filter, and a command that finishes afterwards cannot know that.
+	if name := readOutputName(g.commandID); schedule.IsOutputOpen && strings.HasPrefix(name, "pipe:") && name != g.outputName {
+		g.sendReport(guardReport{HasLaterOutput: true})
+	}
 	if !hasExited && (schedule.TerminateTime != 0 || g.suspension.isActive) {
 		g.sendReport(guardReport{IsOverdue: true})
 	}

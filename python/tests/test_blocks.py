@@ -82,6 +82,39 @@ async def test_absorbed_cancellation_of_child_task_is_repeated(
         assert await shielded
 
 
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="TaskGroup needs Python 3.11")
+@run_async
+async def test_lost_lock_stops_only_tasks_of_groups_inside_its_block(
+    deployment: Deployment, client: quorate.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("quorate._cancel_scope._MAX_CLEANUP_TIME", 0)
+    has_work_ended = asyncio.Event()
+    is_finished = asyncio.Event()
+
+    async def absorb_cancellation() -> None:
+        break_lock(client, lock)
+        try:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(TIMEOUT)
+            await asyncio.sleep(TIMEOUT)
+        finally:
+            has_work_ended.set()
+
+    async def gather_work() -> None:
+        await asyncio.gather(absorb_cancellation(), asyncio.sleep(TIMEOUT))
+
+    async with deployment.create_async_client() as tasks, asyncio.TaskGroup() as outer_group:
+        outer_task = outer_group.create_task(is_finished.wait())
+        lock = await tasks.acquire_lock("job")
+        with pytest.raises(quorate.LockLostError):  # noqa: PT012
+            async with lock, asyncio.TaskGroup() as inner_group:
+                inner_group.create_task(gather_work())
+                await asyncio.sleep(TIMEOUT)
+        assert has_work_ended.is_set()
+        is_finished.set()
+        assert await outer_task
+
+
 @run_async
 async def test_close_of_iterator_stops_block_before_release(deployment: Deployment, client: quorate.Client) -> None:
     is_working = asyncio.Event()

@@ -92,3 +92,15 @@ func TestJobThatFinishesAfterSignalIsCompleted(t *testing.T) {
 	expectExit(t, worker, 0, ".*")
 	expectExit(t, startCommand(t, c, "get", "out/a", "--raw"), 0, "finished")
 }
+
+func TestJobWhoseFilterIsTerminatedIsNotCompleted(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "bash", "-c",
+		`exec > >(sort); trap 'exit 0' TERM; echo result; sh -c 'echo started >&2; exec sleep 600' & wait`)
+	worker.WaitForLog("started")
+	worker.SendSignal(syscall.SIGTERM)
+	expectExit(t, worker, 143, ".*")
+	cluster.WaitForKeyCount(t, c.NewClient(), "out/", 0)
+}

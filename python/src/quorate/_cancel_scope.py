@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from ._child_tasks import find_awaited_tasks
+from ._child_tasks import find_awaited_tasks, find_group_tasks, has_canceled_tasks
 from ._ownership import Block, Ownership
 from ._runtime import create_future
 from .errors import ClosedError, QuorateError
@@ -59,6 +59,8 @@ class CancelScope(Block):
         self._cancel_count = 0
         self._round_count = 0
         self._children: set[asyncio.Task[Any]] = set()
+        #: The TaskGroups of the task at the first cancellation. That reaches only those inside the block.
+        self._tasks_by_group: dict[object, set[asyncio.Task[Any]]] = {}
         self._children_ended: asyncio.Future[Any] | None = None
         self._exit_listeners: list[Callable[[None], object]] = []
         ownership.blocks.append(self)
@@ -85,10 +87,16 @@ class CancelScope(Block):
             self._cause = cause
             if cleanup_time is None:
                 cleanup_time = min(self.ownership.get_exclusive_time() * 2 / 3, _MAX_CLEANUP_TIME)
+            self._tasks_by_group = find_group_tasks(self.task)
             self._cancel_task(max(cleanup_time, _MIN_CLEANUP_TIME))
+
+    def _adopt_group_tasks(self) -> None:
+        for group in list(filter(has_canceled_tasks, self._tasks_by_group)):
+            self._children |= self._tasks_by_group.pop(group)
 
     def _cancel_task(self, delay: float) -> None:
         is_active = self in active_scopes and not self.task.done()
+        self._adopt_group_tasks()
         self._children = {child for child in self._children if not child.done()}
         if not is_active and not self._children:
             return
@@ -119,6 +127,8 @@ class CancelScope(Block):
         self.ownership.blocks.remove(self)
         active_scopes.discard(self)
         self.start_deferred_checks()
+        self._adopt_group_tasks()
+        self._tasks_by_group.clear()
         if children := [child for child in self._children if not child.done()]:
             self._children_ended = asyncio.gather(*children, return_exceptions=True)
             self._children_ended.add_done_callback(self._report_exit)

@@ -19,8 +19,13 @@ def _get_notified_future(done_callback: Callable[..., object]) -> object:
     return getattr(getattr(done_callback, "__self__", None), "_on_completed_fut", None)
 
 
+def _get_group_parent(done_callback: Callable[..., object]) -> object:
+    """Return the task that has entered the TaskGroup of done_callback, or None."""
+    return getattr(getattr(done_callback, "__self__", None), "_parent_task", None)
+
+
 def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
-    """Return the tasks of the running loop by the futures that their end notifies."""
+    """Return the tasks of the running loop by the futures that their end notifies, and by their TaskGroup's parent."""
     loop = asyncio.get_running_loop()
     if loop not in _indexes_by_loop:
         index = _indexes_by_loop[loop] = {}
@@ -28,6 +33,7 @@ def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
         for task in asyncio.all_tasks():
             for callback, _ in getattr(task, "_callbacks", None) or ():
                 index.setdefault(_get_notified_future(callback), []).append(task)
+                index.setdefault(_get_group_parent(callback), []).append(task)
     return _indexes_by_loop[loop]
 
 
@@ -36,8 +42,12 @@ def find_awaited_tasks(parents: Iterable[asyncio.Task[Any]]) -> set[asyncio.Task
 
     asyncio forwards at least one cancellation to each of them. That excludes the tasks of shield and wait.
     """
+    return _find_tasks([getattr(parent, "_fut_waiter", None) for parent in parents])
+
+
+def _find_tasks(pending: list[object]) -> set[asyncio.Task[Any]]:
+    """Return the tasks among the futures of pending, and those that they await or have in a TaskGroup."""
     children_by_future = _index_children()
-    pending: list[object] = [getattr(parent, "_fut_waiter", None) for parent in parents]
     visited: set[object] = {None}
     while pending:
         if (future := pending.pop()) not in visited:
@@ -46,3 +56,20 @@ def find_awaited_tasks(parents: Iterable[asyncio.Task[Any]]) -> set[asyncio.Task
             pending += getattr(future, "_children", ())
             pending += children_by_future.get(future, ())
     return {future for future in visited if isinstance(future, asyncio.Task)}
+
+
+def find_group_tasks(parent: asyncio.Task[Any]) -> dict[object, set[asyncio.Task[Any]]]:
+    """Return the tasks of each TaskGroup that parent has entered, with those that they await."""
+    tasks_by_group: dict[object, set[asyncio.Task[Any]]] = {}
+    for child in _index_children().get(parent, ()):
+        for callback, _ in getattr(child, "_callbacks", None) or ():
+            if _get_group_parent(callback) is parent:
+                tasks_by_group.setdefault(callback.__self__, set()).add(child)
+    for tasks in tasks_by_group.values():
+        tasks |= _find_tasks(list(tasks))
+    return tasks_by_group
+
+
+def has_canceled_tasks(group: object) -> bool:
+    """Report whether an exception, or a cancellation of its parent, has reached a TaskGroup."""
+    return getattr(group, "_aborting", False)
