@@ -189,6 +189,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [where-the-time-goes](where-the-time-goes.md) | Each load between machines, beside the limit of their network |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.4 cost |
 | [figures-before-0.5](figures-before-0.5.md) | The tables that the manual had for earlier releases |
+| [cost-of-0.6-fixes](cost-of-0.6-fixes.md) | What the fixes of release 0.6 cost the locks, the queues and the fleet |
 
 ### Reviews and tests
 
