@@ -61,14 +61,28 @@ func (b Barrier) arriveAndWatch(ctx context.Context, participant string, generat
 	if arrivalRevision == 0 {
 		return isOpen, err
 	}
-	watch := c.joinGenerationWatch(id, arrivalRevision)
-	defer c.leaveGenerationWatch(id, watch)
-	select {
-	case <-watch.ended:
-		// A generation that has ended before the arrival was reset since.
-		return watch.isOpen && watch.endRevision > arrivalRevision, watch.err
-	case <-ctx.Done():
-		return false, context.Cause(ctx)
+	return c.waitForGenerationEnd(ctx, id, arrivalRevision)
+}
+
+// waitForGenerationEnd reports whether the first opening or reset after arrivalRevision is an opening.
+func (c *Client) waitForGenerationEnd(
+	ctx context.Context, id generationID, arrivalRevision int64,
+) (isOpen bool, err error) {
+	for {
+		watch := c.joinGenerationWatch(id, arrivalRevision)
+		select {
+		case <-watch.ended:
+		case <-ctx.Done():
+		}
+		c.leaveGenerationWatch(id, watch)
+		if ctx.Err() != nil {
+			return false, context.Cause(ctx)
+		}
+		// The watch of an earlier participant can end at an event, or a compaction, that precedes this arrival.
+		isStale := watch.startRevision < arrivalRevision && watch.endRevision <= arrivalRevision
+		if !isStale || watch.err != nil && !errors.Is(convertFailure(watch.err), rpctypes.ErrCompacted) {
+			return watch.isOpen, watch.err
+		}
 	}
 }
 

@@ -3,9 +3,12 @@ package clients
 import (
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"quorate/api/coordinationpb"
+	"quorate/client"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -67,4 +70,42 @@ func TestUnansweredArrivalIsRepeatedAfterReset(t *testing.T) {
 	cluster.WaitForKeyCount(t, f.stock, f.name+"/arrived/0/first", 1)
 	testutil.RequireResult(f.startWait("second")())(t)
 	testutil.RequireResult(waitForFirst())(t)
+}
+
+// The watch that the second participant joins has not yet delivered the reset that precedes its arrival.
+func TestSharedWatchOfEarlierResetHidesNoOpening(t *testing.T) {
+	t.Parallel()
+	const participantCount = 3
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	watchOpened := make(chan struct{}, 1)
+	watchReleased := make(chan struct{})
+	endpoint := startRelay(t, f.stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+		if method == etcdserverpb.Watch_Watch_FullMethodName {
+			select {
+			case watchOpened <- struct{}{}:
+			default:
+			}
+			select {
+			case <-watchReleased:
+			case <-stream.Context().Done():
+			}
+		}
+		return forwardCall(stream)
+	})
+	delayed := openLibrary(t, client.Config{Endpoints: []string{endpoint}})
+	startWait := func(store *client.Client, participant string) func() (any, error) {
+		return startCall(func() (any, error) { return nil, store.Barrier(f.name, participantCount).Wait(f.ctx, participant, 0) })
+	}
+	startWait(delayed, "first")
+	<-watchOpened
+	f.resetBarrier()
+	waitForSecond := startWait(delayed, "second")
+	cluster.WaitForKeyCount(t, f.stock, f.name+"/arrived/0/second", 1)
+	waitForThird := startWait(f.store, "third")
+	testutil.RequireResult(startWait(f.store, "fourth")())(t)
+	testutil.RequireResult(waitForThird())(t)
+	f.resetBarrier()
+	close(watchReleased)
+	testutil.RequireResult(waitForSecond())(t)
+	requireKeyCount(t, f.ctx, f.stock, f.name+"/arrived/0/second", 0)
 }
