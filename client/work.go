@@ -26,8 +26,9 @@ type Handler func(ctx context.Context, job *Job) error
 // IsWorkerRejection is true, whether a completion or handle has returned it.
 //
 // A job that ctx or Close interrupts, or whose completion gets such a rejection, is released without using an attempt.
-// A job that has finished is still completed: a call of Complete in handle outlasts the end of ctx by 5 s, unless ctx
-// is that of a lock which has ended.
+// But the deadline of ctx uses an attempt of a job that has run longer than all earlier ones of the call, since it may
+// hang. A job that has finished is still completed: a call of Complete in handle outlasts the end of ctx by 5 s, unless
+// ctx is that of a lock which has ended.
 func (q *Queue) Work(ctx context.Context, handle Handler) error {
 	return q.runJobs(ctx, func(job *Job) error {
 		jobCtx, cancel := joinWorkContext(ctx, job.Context())
@@ -66,21 +67,27 @@ func (q *Queue) runJobs(ctx context.Context, runJob func(*Job) error) error {
 	request := q.buildClaim(true)
 	request.isRunByWork = true
 	var queued *Lock
+	var maxRunTime time.Duration
 	for {
 		job, err := q.claimJob(ctx, request, queued)
 		if err != nil {
 			return err
 		}
-		if err := runAndReleaseJob(ctx, job, runJob); err != nil {
+		runTime, err := runAndReleaseJob(ctx, job, maxRunTime, runJob)
+		if err != nil {
 			return fmt.Errorf("item %q of queue %q: %w", job.ID, q.name, err)
 		}
+		maxRunTime = max(maxRunTime, runTime)
 		queued = job.nextClaim
 	}
 }
 
 // runAndReleaseJob returns an error only if the worker must stop. It then also releases the next claim, which the
 // client would otherwise renew for ever, and so it does after a panic or runtime.Goexit in runJob.
-func runAndReleaseJob(ctx context.Context, job *Job, runJob func(*Job) error) error {
+// maxRunTime is the longest runTime of the worker's earlier jobs.
+func runAndReleaseJob(
+	ctx context.Context, job *Job, maxRunTime time.Duration, runJob func(*Job) error,
+) (runTime time.Duration, err error) {
 	isContinuing := false
 	defer func() {
 		// After an error, a release continues in the background.
@@ -90,20 +97,24 @@ func runAndReleaseJob(ctx context.Context, job *Job, runJob func(*Job) error) er
 		}
 	}()
 	job.workerCtx = ctx
-	err := runJob(job)
+	startTime := readClock()
+	isStartedInTime := ctx.Err() == nil
+	err = runJob(job)
+	runTime = readClock() - startTime
 	rejection := job.rejection.Load()
-	if rejection != nil || ctx.Err() != nil && job.ctx.Err() == nil {
+	isTimedOut := isStartedInTime && errors.Is(ctx.Err(), context.DeadlineExceeded) && runTime >= maxRunTime
+	if rejection != nil || ctx.Err() != nil && job.ctx.Err() == nil && !isTimedOut {
 		job.isUnused.Store(true)
 	}
 	switch {
 	case rejection != nil:
-		return *rejection
+		return runTime, *rejection
 	case IsWorkerRejection(err):
 		// The item's content may have caused the handler's request, so the attempt counts.
-		return err
+		return runTime, err
 	}
 	isContinuing = true
-	return nil
+	return runTime, nil
 }
 
 // isShutdown reports whether the context of a completion has ended with cause only because Work is stopping.

@@ -445,6 +445,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [asyncio-child-tasks](asyncio-child-tasks.md) | An asyncio block's child task worked on without its lock |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
+| [denied-result](denied-result.md) | An item whose result was denied stopped every worker |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
 | [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
@@ -453,6 +454,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [go-context-under-mutex](go-context-under-mutex.md) | The Go client deadlocked under a lock's context |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
 | [handler-spin-after-restore](handler-spin-after-restore.md) | A Go handler spun for ever after a restore |
+| [hanging-job-under-deadline](hanging-job-under-deadline.md) | A hanging job under a worker's deadline never became a dead letter |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
 | [idle-producer-submission](idle-producer-submission.md) | An idle producer's submission failed at a failover |
 | [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |
@@ -462,6 +464,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
 | [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |
+| [python-background-close](python-background-close.md) | A block worked on after `create_task(client.close())` |
 | [python-canceled-worker](python-canceled-worker.md) | Canceling a Python worker used an attempt |
 | [python-change-order](python-change-order.md) | Python's Change listed one key as written and deleted |
 | [python-close-beside-holder](python-close-beside-holder.md) | Closing a Python client released a lock under another task |
@@ -485,6 +488,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [rejected-completion](rejected-completion.md) | Rejected completions moved a whole queue to the dead letters |
 | [repeated-proclaim](repeated-proclaim.md) | Go's Proclaim was executed twice |
 | [second-client-context](second-client-context.md) | A second Go client failed under the first one's lock |
+| [shared-barrier-watch](shared-barrier-watch.md) | A shared barrier watch hid an opening |
 | [shutdown-uses-attempts](shutdown-uses-attempts.md) | A worker's shutdown used up attempts and dropped finished jobs |
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 

@@ -5,6 +5,8 @@ import contextlib
 import json
 import pathlib
 import sys
+import time
+from collections.abc import Awaitable, Callable
 from concurrent import futures
 
 import pytest
@@ -129,6 +131,49 @@ if sys.version_info >= (3, 11):
                         await run_step(job)
             # Without a request for the next job, a timer releases the last one.
             assert (await asyncio.to_thread(client.get_queue("q").claim_job, TIMEOUT)).attempt == 4
+
+
+async def run_under_timeout(work: Awaitable[object], timeout: float) -> None:
+    if sys.version_info < (3, 11):
+        pytest.skip("asyncio.timeout needs Python 3.11")
+    async with asyncio.timeout(timeout):
+        await work
+
+
+TIMEOUT_RUNNERS: dict[str, Callable[[Awaitable[None], float], Awaitable[object]]] = {
+    "timeout": run_under_timeout,
+    "timeout of parent": lambda work, timeout: run_under_timeout(asyncio.gather(work), timeout),
+    "wait_for": asyncio.wait_for,
+}
+
+
+@pytest.mark.parametrize("runner", TIMEOUT_RUNNERS)
+@pytest.mark.parametrize("is_expired", [False, True])
+@run_async
+async def test_timeout_around_iteration_uses_attempt_of_hanging_job(
+    deployment: Deployment, client: quorate.Client, monkeypatch: pytest.MonkeyPatch, runner: str, is_expired: bool
+) -> None:
+    is_working = asyncio.Event()
+
+    async def run_worker() -> None:
+        async with tasks.get_queue("q").iterate_jobs() as jobs:
+            async for job in jobs:
+                async with job:
+                    is_working.set()
+                    await asyncio.Event().wait()
+
+    client.get_queue("q").submit_items("scene")
+    async with deployment.create_async_client() as tasks:
+        worker = asyncio.ensure_future(TIMEOUT_RUNNERS[runner](run_worker(), TIMEOUT))
+        await is_working.wait()
+        if is_expired:
+            loop = asyncio.get_running_loop()
+            monkeypatch.setattr(loop, "time", lambda: time.monotonic() + TIMEOUT)
+        else:
+            worker.cancel()
+        await asyncio.gather(worker, return_exceptions=True)
+        job = await asyncio.to_thread(client.get_queue("q").claim_job, TIMEOUT)
+        assert job.attempt == (2 if is_expired else 1)
 
 
 def test_iteration_continues_beside_completion(client: quorate.Client, interceptors: Interceptors) -> None:

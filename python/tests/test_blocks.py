@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from concurrent import futures
 
 import pytest
-from conftest import LONG_TTL, TIMEOUT, Deployment, break_lock, run_async, run_in_loop
+from conftest import LONG_TTL, TIMEOUT, Deployment, break_lock, run_async, run_in_loop, wait_until
 
 import quorate
 import quorate.aio
@@ -276,3 +276,30 @@ async def test_task_that_waits_at_guard_outlasts_suspension_of_other_lock(
         else:
             with pytest.raises(quorate.SuspendedError):
                 await step
+
+
+@pytest.mark.parametrize("closed_object", ["client", "lock"])
+@run_async
+async def test_close_in_background_task_stops_its_creator(
+    deployment: Deployment, client: quorate.Client, closed_object: str
+) -> None:
+    async with deployment.create_async_client() as tasks:
+        with pytest.raises(quorate.ClosedError):  # noqa: PT012
+            async with await tasks.acquire_lock("job") as lock:
+                closure = asyncio.create_task(tasks.close() if closed_object == "client" else lock.close())
+                await asyncio.to_thread(wait_until, lambda: not client.get_key(lock.key))
+                pytest.fail("the block has continued without its lock")
+        await closure
+
+
+@pytest.mark.parametrize("runner", [*CHILD_RUNNERS, "shield", "wait"])
+@run_async
+async def test_block_may_await_its_close(deployment: Deployment, client: quorate.Client, runner: str) -> None:
+    runners: dict[str, Callable[[Awaitable[None]], Awaitable[object]]] = CHILD_RUNNERS | {
+        "gather": asyncio.gather,
+        "shield": asyncio.shield,
+        "wait": lambda child: asyncio.wait([asyncio.ensure_future(child)]),
+    }
+    async with deployment.create_async_client() as tasks, await tasks.acquire_lock("job") as lock:
+        await runners[runner](lock.close())
+        assert not client.get_key(lock.key)

@@ -61,3 +61,32 @@ def test_waiter_from_before_auth_gets_lock(deployment: Deployment) -> None:
             waiter = start_acquisition(client, "jobs/a", 2)
             deployment.enable_auth()
         assert waiter.result().token > holder.token
+
+
+def test_denied_result_uses_attempt_only_if_another_is_permitted(client: quorate.Client) -> None:
+    """The user may write the keys that start with jobs/, so only the ID jobs/permitted is a permitted key."""
+
+    def deny_completion(*other_keys: str) -> None:
+        with pytest.raises(quorate.RequestError, match="permission denied"), next(jobs) as job:
+            job.complete_item(*(quorate.Put(key, "") for key in (job.id, *other_keys)))
+
+    def require_rejection() -> None:
+        with pytest.raises(quorate.RequestError, match="permission denied"):
+            next(jobs)
+
+    work_queue = client.get_queue("jobs/queue")
+    with work_queue.iterate_jobs() as jobs:
+        work_queue.submit_items(quorate.Item("", "denied"), max_attempts=1)
+        deny_completion()
+        require_rejection()
+        work_queue.submit_items(quorate.Item("", "jobs/permitted"))
+        deny_completion("audit")
+        require_rejection()
+        deny_completion()
+        job = next(jobs)
+        job.complete_item(quorate.Put(job.id, "result"))
+        # The permitted item has left the queue.
+        work_queue.submit_items(quorate.Item("", "later"), max_attempts=1)
+        deny_completion()
+    assert len(client.list_keys("jobs/queue/dead/")) == 2
+    assert [stored.value for stored in client.list_keys("jobs/permitted")] == [b"result"]

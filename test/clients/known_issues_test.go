@@ -33,20 +33,15 @@ func TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard(t *testing.T) {
 	requireEndBeforeNextHolder(t, c, waitForProcessIDs(t, holder)[0])
 }
 
-// A worker cannot tell the denial of one item's result from that of all results.
-func TestKnownIssueItemWithDeniedResultStopsEveryWorker(t *testing.T) {
+// A worker cannot tell which key the result of another item would have, unless the key contains the ID.
+func TestKnownIssueDeniedResultKeyWithoutIDStopsEveryWorker(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	f := newLibraryFixture(t, c.GetEndpoints()...)
-	f.name = "jobs/queue"
-	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "permitted"})
-	enableAuth(t, f.stock)
-	f.stock = logInUser(t, c, "root")
-	testutil.RequireResult(f.stock.RoleGrantPermission(f.ctx, "worker", "results/permitted", "",
-		clientv3.PermissionType(clientv3.PermWrite)))(t)
-	f.requireWorkerReachesSecondItem(
-		openLibrary(t, client.Config{Endpoints: c.GetEndpoints(), Username: "worker", Password: "worker"}))
+	f := newPartlyDeniedFixture(t)
+	f.submitItems(client.Item{ID: "first", Value: "denied"}, client.Item{ID: "second", Value: "permitted"})
+	f.requireWorkerReachesSecondItem(func(job *client.Job) clientv3.Op {
+		return clientv3.OpPut("results/jobs/queue/"+job.Value, "")
+	})
 }
 
 func TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -109,20 +110,20 @@ func TestResultAboveQuotaUsesAttemptsOfItsItem(t *testing.T) {
 	testutil.RequireResult(cluster.RunQuorate("quota", "set", "results/", "1KiB", "--endpoints", f.stock.Endpoints()[0],
 		"--timeout", cluster.Timeout.String()))(t)
 	f.submitItems(client.Item{ID: "large", Value: strings.Repeat("v", 2000)}, client.Item{ID: "small"})
-	f.requireWorkerReachesSecondItem(f.store)
+	f.requireWorkerReachesSecondItem(f.buildResult)
 }
 
 // requireWorkerReachesSecondItem expects that the first item of the queue becomes a dead letter. Like a supervisor, it
 // restarts a worker that stops.
-func (f libraryFixture) requireWorkerReachesSecondItem(store *client.Client) {
+func (f libraryFixture) requireWorkerReachesSecondItem(buildResult func(*client.Job) clientv3.Op) {
 	f.t.Helper()
 	const maxStartCount = 12
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	var err error
 	for range maxStartCount {
-		err = store.Queue(f.name).Work(ctx, func(ctx context.Context, job *client.Job) error {
-			err := job.Complete(ctx, clientv3.OpPut("results/"+job.ID, job.Value))
+		err = f.store.Queue(f.name).Work(ctx, func(ctx context.Context, job *client.Job) error {
+			err := job.Complete(ctx, buildResult(job))
 			if err == nil {
 				cancel()
 			}
@@ -170,6 +171,105 @@ func TestShutdownUsesNoAttempt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// deadlineContext reports its cancellation as a deadline, which a test can thus place inside a job.
+type deadlineContext struct{ context.Context }
+
+func (c deadlineContext) Err() error {
+	if c.Context.Err() != nil {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func TestDeadlineOfWorkUsesAttemptOfLongestJob(t *testing.T) {
+	t.Parallel()
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	for name, work := range workFuncs {
+		t.Run(name, func(t *testing.T) {
+			f := f.forSubtest(t)
+			f.submitItems(client.Item{ID: "hanging"})
+			ctx, cancel := context.WithCancelCause(f.ctx)
+			err := work(f.store.Queue(f.name), deadlineContext{ctx}, func(ctx context.Context, _ *client.Job) error {
+				cancel(context.DeadlineExceeded)
+				return ctx.Err()
+			})
+			requireErrorIs(t, err, context.DeadlineExceeded)
+			f.claimJob("hanging", 2)
+
+			// A job that starts shortly before the deadline is only interrupted.
+			f.submitItems(client.Item{ID: "long"}, client.Item{ID: "late"})
+			ctx, cancel = context.WithCancelCause(f.ctx)
+			const longRunTime = 500 * time.Millisecond
+			var longEndTime time.Time
+			err = work(f.store.Queue(f.name), deadlineContext{ctx}, func(ctx context.Context, job *client.Job) error {
+				if job.ID == "late" {
+					cancel(context.DeadlineExceeded)
+					return ctx.Err()
+				}
+				time.Sleep(longRunTime)
+				longEndTime = time.Now()
+				return nil
+			})
+			requireErrorIs(t, err, context.DeadlineExceeded)
+			// On a starved machine, the late job can have been the longest.
+			if time.Since(longEndTime) < longRunTime {
+				f.claimJob("late", 1)
+			}
+		})
+	}
+}
+
+// newPartlyDeniedFixture has a store that may write the result of the item "permitted", but not that of "denied".
+func newPartlyDeniedFixture(t *testing.T) libraryFixture {
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	f := newLibraryFixture(t, c.GetEndpoints()...)
+	f.name = "jobs/queue"
+	enableAuth(t, f.stock)
+	f.stock = logInUser(t, c, "root")
+	testutil.RequireResult(f.stock.RoleGrantPermission(f.ctx, "worker", "results/jobs/queue/permitted", "",
+		clientv3.PermissionType(clientv3.PermWrite)))(t)
+	f.store = openLibrary(t, client.Config{Endpoints: c.GetEndpoints(), Username: "worker", Password: "worker"})
+	return f
+}
+
+func TestDeniedResultUsesAttemptsOfItsItem(t *testing.T) {
+	t.Parallel()
+	f := newPartlyDeniedFixture(t)
+	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "permitted"})
+	f.requireWorkerReachesSecondItem(f.buildResult)
+}
+
+func TestDenialIsThatOfItemOnlyIfAnotherResultIsPermitted(t *testing.T) {
+	t.Parallel()
+	f := newPartlyDeniedFixture(t)
+	queue := f.store.Queue(f.name)
+	requireDenial := func(isWorkerRejection bool, keys ...string) {
+		t.Helper()
+		job := testutil.RequireResult(queue.TryClaim(f.ctx))(t)
+		var puts []clientv3.Op
+		for _, key := range keys {
+			puts = append(puts, clientv3.OpPut(key, ""))
+		}
+		err := job.Complete(f.ctx, puts...)
+		requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
+		if client.IsWorkerRejection(err) != isWorkerRejection {
+			t.Fatalf("IsWorkerRejection of %q for %q is %t", err, keys, !isWorkerRejection)
+		}
+		testutil.RequireNoError(t, job.ReleaseUnused())
+	}
+	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "denied-too"})
+	requireDenial(true, "results/jobs/queue/denied")
+	f.submitItems(client.Item{ID: "permitted", Priority: 1})
+	job := testutil.RequireResult(queue.TryClaim(f.ctx))(t)
+	testutil.RequireNoError(t, job.Complete(f.ctx, f.buildResult(job)))
+	// The permitted item has left the queue.
+	requireDenial(false, "results/jobs/queue/denied")
+	requireDenial(true, "results/jobs/queue/denied", "audit/denied")
+	if result := testutil.RequireResult(f.stock.Get(f.ctx, "results/jobs/queue/permitted"))(t).Kvs[0]; result.Version != 1 {
+		t.Fatalf("the permitted result has the version %d, expected 1", result.Version)
 	}
 }
 

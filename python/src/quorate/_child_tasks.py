@@ -1,9 +1,10 @@
-"""Finds the tasks that a task awaits. asyncio has no public interface for that, so private attributes are optional."""
+"""Finds which tasks await each other. asyncio has no public interface for that, so private attributes are optional."""
 
 from __future__ import annotations
 
 import asyncio
 import functools
+import inspect
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -73,3 +74,42 @@ def find_group_tasks(parent: asyncio.Task[Any]) -> dict[object, set[asyncio.Task
 def has_canceled_tasks(group: object) -> bool:
     """Report whether an exception, or a cancellation of its parent, has reached a TaskGroup."""
     return getattr(group, "_aborting", False)
+
+
+def _list_woken_futures(done_callback: Callable[..., object]) -> list[object]:
+    """Return the task that done_callback resumes, or the future of gather, shield, wait or wait_for that it sets."""
+    if inspect.isfunction(done_callback) and done_callback.__module__ == asyncio.tasks.__name__:
+        cells = zip(done_callback.__code__.co_freevars, done_callback.__closure__ or (), strict=True)
+        return [cell.cell_contents for name, cell in cells if name in ("outer", "waiter")]
+    return [getattr(done_callback, "__self__", None), _get_notified_future(done_callback)]
+
+
+def find_waiters(task: asyncio.Task[Any], *, includes_group_parents: bool = False) -> set[asyncio.Future[Any]]:
+    """Return task, and the tasks and futures that wait for its end at any depth.
+
+    The task that has entered a TaskGroup waits only from the end of that block, unless includes_group_parents is set.
+    """
+    waiters: set[asyncio.Future[Any]] = set()
+    pending: list[object] = [task]
+    while pending:
+        if isinstance(future := pending.pop(), asyncio.Future) and future not in waiters:
+            waiters.add(future)
+            for callback, _ in getattr(future, "_callbacks", None) or ():
+                pending += _list_woken_futures(callback)
+                if includes_group_parents:
+                    pending.append(_get_group_parent(callback))
+    return waiters
+
+
+def find_timeouts(task: asyncio.Task[Any]) -> list[asyncio.TimerHandle]:
+    """Return the timers of the asyncio.timeout blocks and wait_for calls that enclose task or one of its waiters."""
+    waiters = find_waiters(task, includes_group_parents=True)
+
+    def get_target(timer: asyncio.TimerHandle) -> object:
+        callback = getattr(timer, "_callback", None)
+        if callback and callback is _release_waiter:
+            return getattr(timer, "_args", (None,))[0]
+        is_timeout = getattr(callback, "__qualname__", "") == "Timeout._on_timeout"
+        return getattr(getattr(callback, "__self__", None), "_task", None) if is_timeout else None
+
+    return [timer for timer in getattr(task.get_loop(), "_scheduled", ()) if get_target(timer) in waiters]

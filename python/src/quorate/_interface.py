@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
 
 from ._arguments import convert_timeout
+from ._child_tasks import find_waiters
 from ._context import Context
 from ._ownership import RELEASE_TIMEOUT
 from ._runtime import STALL_TIMEOUT, Runtime
@@ -104,6 +105,16 @@ def get_task_id() -> int:
     return 0
 
 
+async def _identify_waiting_caller(caller_id: int) -> int:
+    """Return caller_id if that task waits for the current one, and otherwise the ID of the current one."""
+    task = asyncio.current_task()
+    if not task or id(task) == caller_id:
+        return caller_id
+    # An eager task starts before its creator can await it.
+    await asyncio.sleep(0)
+    return caller_id if caller_id in map(id, find_waiters(task)) else id(task)
+
+
 class AsyncInterface(Interface):
     def _run_call(self, call: Call[_Result]) -> Coroutine[Any, Any, _Result]:
         return self._runtime.await_call(call.parent, call.operation, call.undo, call.timeout, get_task_id())
@@ -150,12 +161,14 @@ class AsyncResource(AsyncInterface, Resource):
         """As the blocking close. If the task is canceled meanwhile, the release continues.
 
         It first cancels the blocks of other tasks that depend on the object, and waits up to 3 s for their end.
+        That includes the caller's own blocks if it runs the result in a task that it does not await.
         """
         return self._stop_blocks_and_close(get_task_id())
 
     async def _stop_blocks_and_close(self, caller_id: int) -> None:
         try:
             if self._needs_close():
+                caller_id = await _identify_waiting_caller(caller_id)
                 await self._stop_other_blocks(caller_id)
                 await self._runtime.await_call(Context(), lambda _: self._close_resource(), None, None, caller_id)
         except BaseException:

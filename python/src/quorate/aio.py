@@ -8,12 +8,14 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
 from ._arguments import convert_timeout
 from ._cancel_scope import CancelScope, active_scopes, enclosing_scopes, get_cancel_count, stop_blocks
+from ._child_tasks import find_timeouts
 from ._context import limit_timeout
 from ._interface import AsyncInterface, AsyncResource, get_task_id
 from ._runtime import create_future
@@ -157,11 +159,38 @@ class Watch(BaseWatch, AsyncResource):
         return change
 
 
-class Job(BaseJob, Session):
-    """If the task that iterates the jobs is canceled in its block, it uses no attempt. A timeout of the job does."""
+@dataclasses.dataclass
+class _IteratingTask:
+    """The task that receives the jobs of an iterator. Its times are those of its event loop."""
 
-    #: The task that has received it from an iterator.
-    _iterating_task: asyncio.Task[object] | None = None
+    task: asyncio.Task[object]
+    #: The timeouts that enclosed it when it received its first job.
+    timeouts: list[asyncio.TimerHandle]
+    job_start_time: float | None = None
+    #: The longest run time of its earlier jobs.
+    max_run_time: float = 0
+
+    def record_job_end(self) -> None:
+        if self.job_start_time is not None:
+            self.max_run_time = max(self.max_run_time, self.task.get_loop().time() - self.job_start_time)
+        self.job_start_time = None
+
+    def is_job_timed_out(self) -> bool:
+        """Return whether one of timeouts has expired during a job that has run longer than the earlier ones."""
+        start_time, now = self.job_start_time, self.task.get_loop().time()
+        if start_time is None or now - start_time < self.max_run_time:
+            return False
+        return any(start_time <= timer.when() <= now and not timer.cancelled() for timer in self.timeouts)
+
+
+class Job(BaseJob, Session):
+    """If the task that iterates the jobs is canceled in its block, it uses no attempt. A timeout of the job does.
+
+    So does a timeout of the whole iteration, if the job has run longer than all earlier ones, since it may hang.
+    """
+
+    #: It is set if the job is from an iterator.
+    _iterating_task: _IteratingTask | None = None
 
     async def _close_after_block(self, error_type: type[BaseException] | None) -> None:
         """A timeout around the block is a cancellation too, until the task leaves that. So the release is deferred.
@@ -170,8 +199,9 @@ class Job(BaseJob, Session):
         """
         task = asyncio.current_task()
         is_canceled = error_type is not None and issubclass(error_type, asyncio.CancelledError)
-        if is_canceled and task and self._iterating_task is task and self.is_valid():
-            self._defer_release(task)
+        owner = self._iterating_task
+        if is_canceled and owner and owner.task is task and self.is_valid() and not owner.is_job_timed_out():
+            self._defer_release(owner.task)
         else:
             await self.close()
 
@@ -191,15 +221,24 @@ class Job(BaseJob, Session):
 
 
 class JobIterator(BaseJobIterator[Job], AsyncResource):
+    _iterating_task: _IteratingTask | None = None
+
     def __aiter__(self) -> JobIterator:
         return self
 
     async def __anext__(self) -> Job:
+        if self._iterating_task:
+            self._iterating_task.record_job_end()
         try:
             job = await self._run_call(self._prepare_next_job())
         except ClosedError:
             raise StopAsyncIteration from None
-        job._iterating_task = asyncio.current_task()
+        task = asyncio.current_task()
+        assert task
+        if not self._iterating_task or self._iterating_task.task is not task:
+            self._iterating_task = _IteratingTask(task, find_timeouts(task))
+        self._iterating_task.job_start_time = task.get_loop().time()
+        job._iterating_task = self._iterating_task
         return job
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
