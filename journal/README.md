@@ -487,6 +487,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [refused-lease-ends-lock](refused-lease-ends-lock.md) | A refused lease ended a healthy Go lock |
 | [rejected-completion](rejected-completion.md) | Rejected completions moved a whole queue to the dead letters |
 | [repeated-proclaim](repeated-proclaim.md) | Go's Proclaim was executed twice |
+| [revoked-list-reset](revoked-list-reset.md) | A list that lost its permission ended with `Internal` |
 | [second-client-context](second-client-context.md) | A second Go client failed under the first one's lock |
 | [shared-barrier-watch](shared-barrier-watch.md) | A shared barrier watch hid an opening |
 | [shutdown-uses-attempts](shutdown-uses-attempts.md) | A worker's shutdown used up attempts and dropped finished jobs |

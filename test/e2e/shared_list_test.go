@@ -86,3 +86,37 @@ func checkConcurrentLists(t *testing.T, valueBytes int, hasProxy bool) {
 	writtenValue.Store(lastValue)
 	readers.Wait()
 }
+
+// A response in parts is evaluated twice, and its length is sent before the second evaluation checks the permission.
+func TestListInPartsReportsRevokedPermission(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes, readerCount, revocationCount = 128, 96 << 10, 4, 15
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableAuth(t, c)
+	root := newUserClient(t, c.BuildClientConfig(), "root", rootPassword)
+	alice := newUserClient(t, c.BuildClientConfig(), "alice", alicePassword)
+	for index := range keyCount {
+		putValue(t, root, fmt.Sprint("jobs/", index), strings.Repeat("x", valueBytes))
+	}
+	for range revocationCount {
+		var readers errgroup.Group
+		var hasListed atomic.Bool
+		for range readerCount {
+			readers.Go(func() error {
+				for {
+					_, err := alice.Get(t.Context(), "jobs/", clientv3.WithPrefix())
+					hasListed.Store(true)
+					if errors.Is(err, rpctypes.ErrPermissionDenied) {
+						return nil
+					} else if err != nil {
+						return err
+					}
+				}
+			})
+		}
+		testutil.WaitUntil(t, "a list has ended", hasListed.Load)
+		testutil.RequireResult(root.UserRevokeRole(t.Context(), "alice", "jobs"))(t)
+		testutil.RequireNoError(t, readers.Wait())
+		testutil.RequireResult(root.UserGrantRole(t.Context(), "alice", "jobs"))(t)
+	}
+}

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
@@ -294,7 +292,8 @@ func (r *Read) sendParts(_ *rpc.FlushQueue, call rpc.Call, query *fsm.Query, eva
 		}
 		cause := query.StreamResponse(evaluate, limits, writePart)
 		// The last part of the padding ends the call with err, before PadResponse returns.
-		if err = r.describeError(cause); status.Code(cause) == codes.ResourceExhausted {
+		err = r.describeError(cause)
+		if cause != nil && !errors.Is(cause, context.Canceled) {
 			// Padding fails only if the call has ended.
 			_ = query.PadResponse(writePart)
 		}
