@@ -45,6 +45,18 @@ func (r *RangeRequest) Decode(message []byte) error {
 	return r.validateFields()
 }
 
+// FindKeyOffset returns 0 unless message is a valid RangeRequest that has only a key, which is then message[keyOffset:].
+func FindKeyOffset(message []byte) (keyOffset uint8) {
+	if len(message) < 3 || message[0] != 1<<3|BytesType {
+		return 0
+	}
+	scanner := Scanner{Remaining: message[1:]}
+	if key := scanner.ReadBytes(); len(key) > 0 && len(scanner.Remaining) == 0 && !scanner.IsMalformed {
+		return uint8(len(message) - len(key))
+	}
+	return 0
+}
+
 func (r *RangeRequest) mergeFields(message []byte) error {
 	reader := NewReader(message)
 	for reader.Next() {

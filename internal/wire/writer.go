@@ -118,7 +118,15 @@ func AppendKeyValueWithoutValue(buffer []byte, number byte, keyValue *kv.KeyValu
 
 // appendKeyValueHead appends everything that precedes the bytes of the value.
 func appendKeyValueHead(buffer []byte, number byte, keyValue *kv.KeyValue, extensionBytes int) []byte {
-	buffer = appendLength(buffer, number, GetKeyValueSize(keyValue)+extensionBytes)
+	return appendLeadingFields(appendLength(buffer, number, GetKeyValueSize(keyValue)+extensionBytes), keyValue)
+}
+
+// AppendKeyValueFields appends the GetKeyValueSize bytes of the mvccpb.KeyValue encoding of keyValue.
+func AppendKeyValueFields(buffer []byte, keyValue *kv.KeyValue) []byte {
+	return AppendInt(append(appendLeadingFields(buffer, keyValue), keyValue.Value...), 6, keyValue.Lease)
+}
+
+func appendLeadingFields(buffer []byte, keyValue *kv.KeyValue) []byte {
 	buffer = AppendBytes(buffer, 1, keyValue.Key)
 	buffer = AppendInt(buffer, 2, keyValue.CreateRevision)
 	buffer = AppendInt(buffer, 3, keyValue.ModRevision)

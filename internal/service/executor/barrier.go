@@ -26,10 +26,10 @@ const maxReadsPerGroup = 64
 // barrierGroup holds work that arrived in one rpc.FlushQueue and shares one RequestRead.
 // That call follows the arrival of all of it, as linearizability requires.
 type barrierGroup struct {
-	// unaryReads holds the group's unary calls, so that their cache misses overlap like those of a proxy's batch.
-	unaryReads readBatch
-	waiters    []BarrierWaiter
-	poller     rpc.Executor
+	// unaryReads holds the group's unary calls, and batchedReads the reads of its messages, so that their cache misses overlap.
+	unaryReads, batchedReads readBatch
+	waiters                  []BarrierWaiter
+	poller                   rpc.Executor
 	// isRequested tells the two flushes of a group apart.
 	isRequested bool
 	err         error
@@ -48,9 +48,10 @@ func (e *Executor) openBarrierGroup(flushQueue *rpc.FlushQueue) *barrierGroup {
 	openGroup := reactor.GetQueueState[*barrierGroup](flushQueue)
 	group := *openGroup
 	if group == nil || group.unaryReads.executor != e ||
-		len(group.waiters)+len(group.unaryReads.reads) == maxReadsPerGroup {
+		len(group.waiters)+len(group.unaryReads.reads)+len(group.batchedReads.reads) >= maxReadsPerGroup {
 		group = barrierGroupPool.Get().(*barrierGroup)
 		group.unaryReads.executor = e
+		group.batchedReads.executor = e
 		group.poller = flushQueue.GetExecutor()
 		*openGroup = group
 		flushQueue.Defer(group)
@@ -68,7 +69,10 @@ func (g *barrierGroup) RunFlush(flushQueue *rpc.FlushQueue) {
 	if openGroup := reactor.GetQueueState[*barrierGroup](flushQueue); *openGroup == g {
 		*openGroup = nil
 	}
-	if err := g.unaryReads.executor.node.Replica.RequestRead(g); err != nil {
+	if len(g.waiters)+len(g.unaryReads.reads)+len(g.batchedReads.reads) == 0 {
+		// All reads of its messages were serializable or refused.
+		g.runWaiters(flushQueue)
+	} else if err := g.unaryReads.executor.node.Replica.RequestRead(g); err != nil {
 		g.CompleteRead(err)
 	}
 }
@@ -82,10 +86,11 @@ func (g *barrierGroup) CompleteRead(err error) {
 func (g *barrierGroup) runWaiters(flushQueue *rpc.FlushQueue) {
 	err := node.ConvertError(g.err)
 	g.unaryReads.finishBatch(flushQueue, err)
+	g.batchedReads.finishBatch(flushQueue, err)
 	for _, waiter := range g.waiters {
 		waiter.RunAfterBarrier(flushQueue, err)
 	}
 	clear(g.waiters)
-	*g = barrierGroup{unaryReads: g.unaryReads, waiters: g.waiters[:0]}
+	g.waiters, g.poller, g.isRequested, g.err = g.waiters[:0], rpc.Executor{}, false, nil
 	barrierGroupPool.Put(g)
 }

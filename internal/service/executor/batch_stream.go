@@ -3,14 +3,12 @@ package executor
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/platform/clock"
 	"quorate/internal/replica"
 	"quorate/internal/service/access"
 	"quorate/internal/service/node"
@@ -40,8 +38,8 @@ func getCommandKind(kind batchrpc.Kind) command.Kind {
 	return commandKinds[kind]
 }
 
-// BatchObserver is told of each answered request of a batch, on its poller.
-type BatchObserver func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, latency time.Duration, err error)
+// BatchObserver is told of the answered requests of batches, on their poller. requestCount is 1 if err is not nil.
+type BatchObserver func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, requestCount int, latency time.Duration, err error)
 
 // ObserveBatchedRequests must precede the first call.
 func (e *Executor) ObserveBatchedRequests(observer BatchObserver) { e.observeBatched = observer }
@@ -64,27 +62,34 @@ func (e *Executor) NewBatchHandler(stream *batchrpc.ServerStream) batchrpc.Handl
 func (s *batchStream) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	const prefetchedCount = 64
 	e := s.executor
-	reads := e.newReadBatch()
-	reads.arrivalTime = clock.ReadMonotonic()
-	reads.allowance.resetResponseBytes(s)
+	reads := messageReads{stream: s, messageID: uint32(firstID)}
+	hasCommand := false
+	for index := range requests {
+		r := &requests[index]
+		hasCommand = hasCommand || !r.Kind.IsRead()
+		reads.hasDependentRead = reads.hasDependentRead || r.IsDependentRead()
+	}
 	current := access.StateStale
-	if slices.ContainsFunc(requests, func(request batchrpc.Request) bool { return !request.Kind.IsRead() }) {
+	if hasCommand {
 		current = e.access.SampleFreshness()
 	}
 	for index := range requests {
-		r := request{Request: requests[index], stream: s, id: firstID + uint64(index)}
+		r := &requests[index]
 		e.SampleRequest(r.Caller, r.Kind, r.Body)
 		if r.Kind.IsRead() {
-			reads.startBatchedRead(flushQueue, &read{request: r})
+			reads.startRead(flushQueue, r, firstID+uint64(index))
 			continue
 		}
 		if index%prefetchedCount == 0 && len(requests) > 1 {
 			prefetchWriters(requests[index:min(index+prefetchedCount, len(requests))])
 		}
-		c := pendingCommand{request: r, kind: getCommandKind(r.Kind), arrivalTime: reads.arrivalTime}
+		c := pendingCommand{
+			request: request{Request: *r, stream: s, id: firstID + uint64(index)},
+			kind:    getCommandKind(r.Kind), arrivalTime: flushQueue.GetPollTime(),
+		}
 		s.startCommand(flushQueue, &c, current)
 	}
-	reads.requestBarrier(flushQueue, s)
+	reads.finishMessage(flushQueue)
 }
 
 // prefetchWriters loads what tryPropose reads of each caller, one level of pointers at a time.
@@ -136,7 +141,7 @@ func (e *Executor) checkBatchedCommand(r *batchrpc.Request) error {
 func (s *batchStream) respondToCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, result *fsm.Result) {
 	switch err := result.Err; err {
 	case nil:
-		s.executor.observeBatched(flushQueue, c.Kind, max(flushQueue.GetPollTime()-c.arrivalTime, 0), nil)
+		s.executor.observeBatched(flushQueue, c.Kind, 1, max(flushQueue.GetPollTime()-c.arrivalTime, 0), nil)
 		s.sendResponse(flushQueue, &c.request, s.buildResponse(c, result))
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
 		s.respondWithForm(flushQueue, &c.request, batchrpc.FormRetry)
@@ -165,7 +170,7 @@ func (s *batchStream) buildResponse(c *pendingCommand, result *fsm.Result) batch
 	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: body}
 }
 
-// sendResponse is the only way to answer r, so that no speculative response lacks its condition.
+// sendResponse and answerKeyReads are the only ways to answer r, so that no speculative response lacks its condition.
 func (s *batchStream) sendResponse(flushQueue *rpc.FlushQueue, r *request, response batchrpc.Response) {
 	s.stream.RespondWithQuorum(flushQueue, r.id, response, r.quorum)
 }
@@ -182,7 +187,7 @@ func (s *batchStream) reportEndedSession(flushQueue *rpc.FlushQueue, r *request)
 }
 
 func (s *batchStream) observeFailure(flushQueue *rpc.FlushQueue, r *request, err error) {
-	s.executor.observeBatched(flushQueue, r.Kind, 0, err)
+	s.executor.observeBatched(flushQueue, r.Kind, 1, 0, err)
 	method := cmp.Or(r.Kind.GetMethod(), batchrpc.ExchangeMethod)
 	s.executor.audit.LogRefusal(r.Caller, s.stream.Transport.GetRemoteHost(), method, err)
 }

@@ -81,7 +81,7 @@ func (b *readBatch) answerDependentBatch(flushQueue *rpc.FlushQueue) {
 // answerReadyReads answers and removes the reads that need no write that is still to be applied.
 func (b *readBatch) answerReadyReads(flushQueue *rpc.FlushQueue) (isEmpty bool) {
 	sessions := b.executor.node.Machine.GetSessions()
-	b.allowance.resetResponseBytes(b.reads[0].stream)
+	b.allowance.resetResponseBytes()
 	waitingCount := 0
 	for index := range b.reads {
 		if r := &b.reads[index]; r.IsDependentRead() && !sessions.HasApplied(r.Number) {

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -43,21 +44,27 @@ const (
 // decoded form of every pending transaction.
 type read struct {
 	request
-	// keyHash is that of a point read's key. It serves only to prefetch.
-	keyHash        mvcc.KeyHash
+	// keyHash is that of a point read's key.
+	keyHash mvcc.KeyHash
+	// messageID tells the messages of a stream apart.
+	messageID uint32
+	// keyOffset is the result of wire.FindKeyOffset for a ReadRange, and otherwise 0.
+	keyOffset      uint8
 	kind           ReadKind
 	isPoint        bool
 	isSerializable bool
 }
 
-// readBatch holds reads that share a barrier: those of one message of a proxy, or unary calls.
+// readBatch holds reads that share a barrier: those of proxies' messages, or unary calls.
 type readBatch struct {
 	executor *Executor
 	reads    []read
 	// bodies backs the bodies of reads.
 	bodies       []byte
 	reservations []Reservation
-	// hasDependentRead, allowance and the times apply only to a proxy's message.
+	// keyResults is the scratch memory of answerKeyReads.
+	keyResults []batchrpc.KeyResult
+	// hasDependentRead, allowance and the times apply only to messages.
 	hasDependentRead          bool
 	allowance                 messageAllowance
 	arrivalTime, responseTime time.Duration
@@ -71,6 +78,11 @@ var txnPool = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
 func (e *Executor) checkRead(r *read) error {
 	switch r.kind {
 	case ReadRange:
+		if r.keyOffset = wire.FindKeyOffset(r.Body); r.keyOffset != 0 {
+			r.isPoint = true
+			r.keyHash = mvcc.HashKey(r.Body[r.keyOffset:])
+			return nil
+		}
 		var request wire.RangeRequest
 		err := request.Decode(r.Body)
 		r.isSerializable = request.IsSerializable
@@ -116,20 +128,35 @@ func (e *Executor) needsBarrier(r *read) bool {
 	return err != nil
 }
 
-// addRead copies r and its body.
-func (b *readBatch) addRead(r *read) {
+// extendReads appends a read that is zero. The caller must call copyBody for it, or remove it.
+func (b *readBatch) extendReads() *read {
+	// The spare capacity is zero.
+	b.reads = slices.Grow(b.reads, 1)[:len(b.reads)+1]
+	return &b.reads[len(b.reads)-1]
+}
+
+func (b *readBatch) truncateReads(readCount int) {
+	clear(b.reads[readCount:])
+	b.reads = b.reads[:readCount]
+}
+
+// copyBody lets r outlast the input that holds its Body.
+func (b *readBatch) copyBody(r *read) {
 	offset := len(b.bodies)
 	b.bodies = append(b.bodies, r.Body...)
-	b.reads = append(b.reads, *r)
-	b.reads[len(b.reads)-1].Body = b.bodies[offset:]
+	r.Body = b.bodies[offset:]
+}
+
+func failReads(flushQueue *rpc.FlushQueue, reads []read, err error) {
+	for index := range reads {
+		reads[index].failRequest(flushQueue, err)
+	}
 }
 
 // finishBatch answers the reads, or fails them if barrierErr is not nil, and empties the batch.
 func (b *readBatch) finishBatch(flushQueue *rpc.FlushQueue, barrierErr error) {
 	if barrierErr != nil {
-		for index := range b.reads {
-			b.reads[index].failRequest(flushQueue, barrierErr)
-		}
+		failReads(flushQueue, b.reads, barrierErr)
 	} else {
 		b.answerInGroups(flushQueue, b.reads)
 	}
@@ -140,7 +167,7 @@ func (b *readBatch) finishBatch(flushQueue *rpc.FlushQueue, barrierErr error) {
 	if cap(b.bodies) > maxPooledBodyBytes {
 		b.bodies = nil
 	}
-	*b = readBatch{reads: b.reads[:0], bodies: b.bodies[:0], reservations: b.reservations[:0]}
+	*b = readBatch{reads: b.reads[:0], bodies: b.bodies[:0], reservations: b.reservations[:0], keyResults: b.keyResults}
 }
 
 func (b *readBatch) answerInGroups(flushQueue *rpc.FlushQueue, reads []read) {
@@ -155,6 +182,7 @@ func (b *readBatch) answerInGroups(flushQueue *rpc.FlushQueue, reads []read) {
 func (b *readBatch) prefetchReads(reads []read) {
 	keyHashes := make([]mvcc.KeyHash, 0, maxReadsPerGroup)
 	resolutions := make([]*auth.Resolution, 0, maxReadsPerGroup)
+	var burst cacheline.Burst
 	for index := range reads {
 		r := &reads[index]
 		if r.isPoint {
@@ -166,12 +194,16 @@ func (b *readBatch) prefetchReads(reads []read) {
 			resolution = r.call.GetCertificate().GetResolution()
 		} else {
 			resolution = r.Caller.GetResolution()
+			if r.keyOffset != 0 {
+				r.stream.stream.AddKeyToBurst(&burst, r.keyHash)
+			}
 		}
 		if resolution != nil {
-			cacheline.PrefetchValue(resolution)
+			cacheline.AddValue(&burst, resolution)
 			resolutions = append(resolutions, resolution)
 		}
 	}
+	burst.Prefetch()
 	for _, resolution := range resolutions {
 		cacheline.PrefetchRange(unsafe.Pointer(resolution.User), unsafe.Offsetof(auth.User{}.Access), unsafe.Sizeof(auth.User{}))
 		if certificate := resolution.Identity.Certificate; certificate != nil {
@@ -184,7 +216,7 @@ func (b *readBatch) prefetchReads(reads []read) {
 	b.executor.node.Store.PrefetchKeys(keyHashes)
 }
 
-// answerReads evaluates reads, which are all unary or all of one message, on the poller. It passes on those that
+// answerReads evaluates reads, which are all unary or all batched, on the poller. It passes on those that
 // exceed their budget.
 func (b *readBatch) answerReads(flushQueue *rpc.FlushQueue, reads []read) {
 	e := b.executor
@@ -200,8 +232,15 @@ func (b *readBatch) answerReads(flushQueue *rpc.FlushQueue, reads []read) {
 	} else {
 		options.ValueReference = &b.value
 	}
-	for index := range reads {
-		r := &reads[index]
+	for len(reads) > 0 {
+		if isBatched {
+			if answeredCount := b.answerKeyReads(flushQueue, query, &options, reads); answeredCount > 0 {
+				reads = reads[answeredCount:]
+				continue
+			}
+		}
+		r := &reads[0]
+		reads = reads[1:]
 		if isBatched && !b.beginBatchedRead(flushQueue, r, &options.Budget) {
 			continue
 		}

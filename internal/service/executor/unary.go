@@ -90,7 +90,8 @@ func (e *Executor) startUnaryRead(flushQueue *rpc.FlushQueue, r *read, checkErr 
 		return
 	}
 	batch := &e.openBarrierGroup(flushQueue).unaryReads
-	batch.addRead(r)
+	batch.copyBody(r)
+	batch.reads = append(batch.reads, *r)
 	batch.reservations = append(batch.reservations, reservation)
 }
 

@@ -23,9 +23,11 @@ type Histogram struct {
 }
 
 // Observe is safe for concurrent use.
-func (h *Histogram) Observe(duration time.Duration) {
-	h.counts[min(bits.Len64(uint64(max(duration-1, 0)/firstBucketBound)), bucketCount-1)].Add(1)
-	h.sumMicroseconds.Add(uint64(duration / time.Microsecond))
+func (h *Histogram) Observe(duration time.Duration) { h.observeRepeatedly(duration, 1) }
+
+func (h *Histogram) observeRepeatedly(duration time.Duration, count uint64) {
+	h.counts[min(bits.Len64(uint64(max(duration-1, 0)/firstBucketBound)), bucketCount-1)].Add(count)
+	h.sumMicroseconds.Add(count * uint64(duration/time.Microsecond))
 }
 
 // distribution is a copy of one Histogram or the sum of several.

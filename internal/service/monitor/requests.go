@@ -74,19 +74,19 @@ func buildBatchObserver(methods []*methodStatistics) executor.BatchObserver {
 			methodsByKind[kind] = methods[index]
 		}
 	}
-	return func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, latency time.Duration, err error) {
+	return func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, requestCount int, latency time.Duration, err error) {
 		switch m := methodsByKind[kind]; {
 		case m == nil:
 		case err == nil:
-			m.recordSuccess(flushQueue, latency)
+			m.recordSuccesses(flushQueue, requestCount, latency)
 		default:
 			m.recordFailure(err)
 		}
 	}
 }
 
-func (m *methodStatistics) recordSuccess(flushQueue *rpc.FlushQueue, latency time.Duration) {
-	m.latencyShards[flushQueue.GetShardIndex()%shardCount].Observe(latency)
+func (m *methodStatistics) recordSuccesses(flushQueue *rpc.FlushQueue, requestCount int, latency time.Duration) {
+	m.latencyShards[flushQueue.GetShardIndex()%shardCount].observeRepeatedly(latency, uint64(requestCount))
 }
 
 func (m *methodStatistics) recordFailure(err error) {
@@ -137,7 +137,7 @@ func (c *measuredCall) sampleResponse(byteCount int) {
 }
 
 func (c *measuredCall) recordSuccess(flushQueue *rpc.FlushQueue) rpc.Call {
-	c.statistics.recordSuccess(flushQueue, clock.ReadMonotonic()-c.startTime)
+	c.statistics.recordSuccesses(flushQueue, 1, clock.ReadMonotonic()-c.startTime)
 	return c.releaseCall()
 }
 

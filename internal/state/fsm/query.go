@@ -70,19 +70,25 @@ func (m *Machine) NewQuery() *Query {
 }
 
 // beginRead must run after the read's revision was chosen.
-func (e *executor) beginRead(options *QueryOptions) (err error) {
+func (e *executor) beginRead(options *QueryOptions) error {
 	e.beginRequest(true, options.Budget)
 	e.header, e.omitsHeader = options.Header, options.OmitsHeader
-	state := e.machine.GetAuthState()
-	user := options.user
-	if user == nil || options.authVersion != state.Version {
-		if user, err = state.ResolveUser(options.Identity); err != nil {
-			e.access = auth.Access{}
-			return err
-		}
+	user, err := e.resolveReader(options)
+	if err != nil {
+		e.access = auth.Access{}
+		return err
 	}
 	e.access = user.Access
 	return nil
+}
+
+// resolveReader must run after the read's revision was chosen.
+func (e *executor) resolveReader(options *QueryOptions) (*auth.User, error) {
+	state := e.machine.GetAuthState()
+	if options.user != nil && options.authVersion == state.Version {
+		return options.user, nil
+	}
+	return state.ResolveUser(options.Identity)
 }
 
 func (e *executor) beginRangeRead(options *QueryOptions, request *wire.RangeRequest) error {
@@ -134,7 +140,7 @@ func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]
 		var keyValue kv.KeyValue
 		revision := q.latest.GetRevision()
 		if revision != 0 {
-			q.latest.ReadKey(request.Key, &keyValue)
+			q.latest.ReadKey(request.Key, mvcc.HashKey(request.Key), &keyValue)
 		} else {
 			keyValue, _, revision = e.machine.store.GetLatest(request.Key)
 		}
@@ -155,6 +161,22 @@ func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]
 	e.evaluateRange(view, request)
 	return e.finishRead(nil)
 }
+
+// ReadKey is ReadRange for a request that has only a key, without the encoding and the Budget. It requires PinRevision.
+// Its other arguments and versionID are those of mvcc.PointReader.ReadKey.
+func (q *Query) ReadKey(options *QueryOptions, key []byte, keyHash mvcc.KeyHash, keyValue *kv.KeyValue) (versionID uint64, err error) {
+	user, err := q.executor.resolveReader(options)
+	if err != nil {
+		return 0, err
+	}
+	if !user.CanRead(key, nil) {
+		return 0, rpctypes.ErrGRPCPermissionDenied
+	}
+	return q.latest.ReadKey(key, keyHash, keyValue), nil
+}
+
+// GetPinnedRevision returns the revision of PinRevision.
+func (q *Query) GetPinnedRevision() int64 { return q.latest.GetRevision() }
 
 // openRange authorizes request and opens the view that it reads. It also returns the header's revision.
 func (e *executor) openRange(options *QueryOptions, request *wire.RangeRequest) (*mvcc.View, int64, error) {

@@ -42,7 +42,7 @@ func (r *reader) chargeSlots(slotCount int) bool {
 func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) {
 	points := s.OpenPointReader()
 	defer points.Close()
-	points.ReadKey(key, &kv)
+	points.ReadKey(key, HashKey(key), &kv)
 	return kv, kv.Version != 0, points.revision
 }
 
@@ -73,20 +73,30 @@ func (p *PointReader) Close() {
 }
 
 // ReadKey stores the version of key in kv, which must be zero and stays so if the key does not exist.
-func (p *PointReader) ReadKey(key []byte, kv *KeyValue) {
+// keyHash is HashKey(key). Unless versionID is 0, all reads of this process that return it store the same kv.
+func (p *PointReader) ReadKey(key []byte, keyHash KeyHash, kv *KeyValue) (versionID uint64) {
 	s := p.state
 	if slices.ContainsFunc(s.getPendingDeletions(), func(d *pendingDeletion) bool { return d.bounds.containsKey(key) }) {
 		committed := reader{state: s, endSequence: s.findSequenceAfter(p.revision, p.pinned.firstSequence)}
 		*kv, _ = committed.Get(key)
-	} else if _, entry := s.findKey(key, HashKey(key)); entry != nil {
+	} else if _, entry := s.findKey(key, keyHash); entry != nil {
 		ref := entry.getHead()
-		if s.readRecord(ref, kv); kv.ModRevision > p.revision {
+		if record := s.readRecord(ref, kv); kv.ModRevision > p.revision {
 			s.readValue(s.resolveEntry(entry, s.findSequenceAfter(p.revision, p.pinned.firstSequence)), kv)
 		} else if ref.isTombstone() {
 			*kv = KeyValue{}
+		} else if sequence := decodeSequence(record); sequence != 0 && s.number <= maxStateNumber {
+			return s.number<<(8*sequenceBytes) | sequence
 		}
 	}
+	return 0
 }
+
+// stateCount numbers the states of all stores, because a Restore may give a sequence to another version.
+var stateCount atomic.Uint64
+
+// maxStateNumber fits beside a sequence in a version ID.
+const maxStateNumber = 1<<(64-8*sequenceBytes) - 1
 
 // readValue is readRecord, except that it clears kv and returns nil if ref is not a value.
 func (s *state) readValue(ref recordRef, kv *KeyValue) []byte {

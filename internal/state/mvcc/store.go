@@ -63,6 +63,7 @@ var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudg
 
 type state struct {
 	limits     limits
+	number     uint64
 	epoch      atomic.Pointer[epoch]
 	hashShards [hashShardCount]atomic.Pointer[hashDirectory]
 	root       atomic.Pointer[node]
@@ -187,7 +188,7 @@ func newStore(storeLimits limits) *Store {
 
 // newState returns a state without a tree whose events are [firstSequence, nextSequence).
 func newState(storeLimits limits, revision int64, firstSequence, nextSequence uint64) *state {
-	s := &state{limits: storeLimits, oldestEpoch: &epoch{firstSequence: firstSequence}}
+	s := &state{limits: storeLimits, number: stateCount.Add(1), oldestEpoch: &epoch{firstSequence: firstSequence}}
 	s.oldestPinnedEpoch = s.oldestEpoch
 	s.epoch.Store(s.oldestEpoch)
 	s.history.firstSequence, s.history.nextSequence = firstSequence, nextSequence

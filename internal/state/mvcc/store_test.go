@@ -171,6 +171,30 @@ func TestLargeValuesSurviveRestore(t *testing.T) {
 	h.checkContent()
 }
 
+func TestVersionIDsNameOneVersion(t *testing.T) {
+	key, store, other := []byte("key"), New(), New()
+	putValue := func(target *Store, value string) {
+		transaction := target.Begin()
+		transaction.Put(key, []byte(value), 0)
+		transaction.Commit()
+	}
+	readVersionID := func(points PointReader) uint64 {
+		defer points.Close()
+		return points.ReadKey(key, HashKey(key), new(KeyValue))
+	}
+	putValue(store, "first")
+	firstID, earlier := readVersionID(store.OpenPointReader()), store.OpenPointReader()
+	checkEqual(t, "ID of a repeated read", readVersionID(store.OpenPointReader()), firstID)
+	putValue(store, "second")
+	secondID := readVersionID(store.OpenPointReader())
+	checkEqual(t, "ID of a replaced version", readVersionID(earlier), 0)
+	// The restored version has the sequence and the revision of the first.
+	putValue(other, "third")
+	checkError(t, "Restore", store.Restore(other.Capture().BuildImage(), nil), nil)
+	ids := []uint64{0, firstID, secondID, readVersionID(store.OpenPointReader())}
+	checkEqual(t, "number of distinct IDs", len(slices.Compact(slices.Sorted(slices.Values(ids)))), len(ids))
+}
+
 func TestImportKeepsRevisionsInAnyOrder(t *testing.T) {
 	var hashes []uint64
 	for seed := range uint64(2) {

@@ -34,27 +34,63 @@ const (
 	bodyReference
 )
 
-func (s *responseState) appendCompactResponse(message []byte, requestID uint64, response *Response) []byte {
+// appendCompactHead appends all but the body, with the mode bodyEmpty in the byte at flagsOffset.
+func (s *responseState) appendCompactHead(message []byte, requestID uint64, form Form, header *wire.Header) (_ []byte, flagsOffset int) {
+	if message = s.finishResponse(message); header.ClusterID != s.header.ClusterID || header.MemberID != s.header.MemberID || header.Term != s.header.Term {
+		message = binary.AppendUvarint(append(message, byte(formHeader)), header.ClusterID)
+		message = binary.AppendUvarint(binary.AppendUvarint(message, header.MemberID), header.Term)
+	}
 	flags, flagsOffset := byte(flagCompact), len(message)
-	if message = append(message, 0); response.Form == FormKeyValue {
+	if message = append(message, 0); form == FormKeyValue {
 		flags |= flagKeyValue
 	}
 	if difference := int64(requestID - s.requestID); difference != 1 {
 		flags, message = flags|flagHasID, binary.AppendVarint(message, difference)
 	}
-	if difference := response.Header.Revision - s.header.Revision; difference != 0 {
+	if difference := header.Revision - s.header.Revision; difference != 0 {
 		flags, message = flags|flagHasRevision, binary.AppendVarint(message, difference)
 	}
-	s.requestID, s.header = requestID, response.Header
+	s.requestID, s.header, message[flagsOffset] = requestID, *header, flags
+	return message, flagsOffset
+}
 
+func (s *responseState) appendCompactResponse(message []byte, requestID uint64, response *Response) []byte {
+	message, flagsOffset := s.appendCompactHead(message, requestID, response.Form, &response.Header)
 	if len(response.Body) == 0 {
-		message[flagsOffset] = flags | byte(bodyEmpty)
 		return message
 	}
-	if message[flagsOffset] = flags | byte(bodyLiteral); s.index != nil && s.index.startLookup(response.Body, s.dictionary.endPosition) {
+	if message[flagsOffset] |= byte(bodyLiteral); s.index != nil && s.index.startLookup(response.Body, s.dictionary.endPosition) {
 		s.flagsOffset, s.bodyOffset = flagsOffset, len(message)
 	}
 	return protowire.AppendBytes(message, response.Body)
+}
+
+// appendKeyResult appends what appendResponse would for the NewRangeResponse of result, and returns the size of that body.
+func (s *responseState) appendKeyResult(message []byte, header *wire.Header, result *KeyResult) (_ []byte, bodyBytes int) {
+	if result.KeyValue.Version == 0 {
+		message, _ = s.appendCompactHead(message, result.RequestID, FormMessage, header)
+		return message, 0
+	}
+	message, flagsOffset := s.appendCompactHead(message, result.RequestID, FormKeyValue, header)
+	result.KeyValue.Key = nil
+	bodyBytes = wire.GetKeyValueSize(&result.KeyValue)
+	mode, position := bodyLiteral, uint64(0)
+	if s.index != nil && result.VersionID != 0 {
+		mode, position = s.index.findVersion(result, bodyBytes, &s.dictionary.endPosition)
+	}
+	if message[flagsOffset] |= byte(mode); mode == bodyReference {
+		return appendReference(message, position), bodyBytes
+	}
+	bodyOffset := len(message)
+	message = wire.AppendKeyValueFields(binary.AppendUvarint(message, uint64(bodyBytes)), &result.KeyValue)
+	if s.index != nil && result.VersionID == 0 && s.index.startLookup(message[len(message)-bodyBytes:], s.dictionary.endPosition) {
+		s.flagsOffset, s.bodyOffset = flagsOffset, bodyOffset
+	}
+	return message, bodyBytes
+}
+
+func appendReference(message []byte, position uint64) []byte {
+	return append(message, byte(position), byte(position>>8), byte(position>>16))
 }
 
 // finishResponse must precede the sending of message. It selects the bodyMode of the last response,
@@ -65,7 +101,7 @@ func (s *responseState) finishResponse(message []byte) []byte {
 	}
 	mode, position := s.index.finishLookup(&s.dictionary.endPosition)
 	if message[s.flagsOffset] = message[s.flagsOffset]&^bodyModeMask | byte(mode); mode == bodyReference {
-		message = append(message[:s.bodyOffset], byte(position), byte(position>>8), byte(position>>16))
+		message = appendReference(message[:s.bodyOffset], position)
 	}
 	s.bodyOffset = 0
 	return message

@@ -91,6 +91,7 @@ const (
 //
 // The digest is GMAC with a random key, and neither leaves the process. GMAC is a universal hash:
 // two different bodies collide with a probability below 2^-79, even if a client chose both.
+// A KeyResult has its VersionID as the digest, so a reference to it needs neither the body nor a hash of it.
 type dictionaryIndex struct {
 	mac     cipher.AEAD
 	nonce   [12]byte
@@ -127,9 +128,28 @@ func newDictionaryIndex() *dictionaryIndex {
 	return x
 }
 
+// admitBody reports whether a body of bodyBytes may have an entry.
+func (x *dictionaryIndex) admitBody(bodyBytes int, endPosition uint64) bool {
+	return bodyBytes >= minEntryBodyBytes && bodyBytes <= maxEntryBodyBytes && endPosition <= positionMask-chunkBytes && !x.shouldBypass(bodyBytes)
+}
+
+// getKeyBucket returns the bucket of all versions of a key.
+func (x *dictionaryIndex) getKeyBucket(keyHash uint64) *[slotsPerBucket]indexSlot {
+	return &cacheline.RequireNonNil(x.buckets)[keyHash%bucketCount]
+}
+
+// findVersion is startLookup and finishLookup for the body of result. It returns bodyLiteral if that may have no entry.
+func (x *dictionaryIndex) findVersion(result *KeyResult, bodyBytes int, endPosition *uint64) (mode bodyMode, position uint64) {
+	if !x.admitBody(bodyBytes, *endPosition) {
+		return bodyLiteral, 0
+	}
+	x.lookup = indexLookup{bucket: x.getKeyBucket(result.KeyHash), digest: result.VersionID, tag: result.KeyHash &^ positionMask, bodyBytes: bodyBytes}
+	return x.finishLookup(endPosition)
+}
+
 // startLookup reports whether body may have an entry. If so, finishLookup must follow. The bucket is loaded meanwhile.
 func (x *dictionaryIndex) startLookup(body []byte, endPosition uint64) bool {
-	if len(body) < minEntryBodyBytes || len(body) > maxEntryBodyBytes || endPosition > positionMask-chunkBytes || x.shouldBypass(len(body)) {
+	if !x.admitBody(len(body), endPosition) {
 		return false
 	}
 	x.mac.Seal(x.digest[:0], x.nonce[:], nil, body)
@@ -149,8 +169,9 @@ func (x *dictionaryIndex) finishLookup(endPosition *uint64) (mode bodyMode, posi
 	for index := range bucket {
 		slot := &bucket[index]
 		position = slot.taggedPosition & positionMask
-		if slot.digest == digest && slot.taggedPosition&^positionMask == tag {
-			if *endPosition/chunkBytes-position/chunkBytes < chunkCount {
+		// An equal tag with another digest is usually an earlier version of the key.
+		if slot.taggedPosition&^positionMask == tag {
+			if slot.digest == digest && *endPosition/chunkBytes-position/chunkBytes < chunkCount {
 				x.savedBytes += bodyBytes
 				return bodyReference, position
 			}

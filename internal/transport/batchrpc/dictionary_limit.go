@@ -27,6 +27,7 @@ func (s *ServerStream) updateIndexLocked(now time.Duration) {
 	case elapsed <= busyInterval && !s.isClosed && s.encoder.index == nil:
 		if s.meter.indexCount.Add(1) <= maxIndexCount {
 			s.encoder.index = newDictionaryIndex()
+			s.prefetchedIndex.Store(s.encoder.index)
 		} else {
 			s.meter.indexCount.Add(-1)
 		}
@@ -38,6 +39,7 @@ func (s *ServerStream) releaseIndexLocked() {
 	if s.encoder.index != nil {
 		s.message = s.encoder.finishResponse(s.message)
 		s.encoder.index = nil
+		s.prefetchedIndex.Store(nil)
 		s.meter.indexCount.Add(-1)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"quorate/internal/kv"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -173,5 +174,41 @@ func BenchmarkResponses(b *testing.B) {
 				})
 			}
 		}
+	}
+}
+
+// Keys have few distinct hashes here, so that their versions share buckets and tags.
+func TestKeyResultsDecodeLikeRangeResponses(t *testing.T) {
+	pipe, random := newResponsePipe(), rand.New(rand.NewPCG(3, 4))
+	var versions [200]int64
+	referenceCount := 0
+	for requestID := uint64(0); pipe.encoder.dictionary.endPosition < 3*dictionaryBytes; requestID++ {
+		number := random.IntN(len(versions))
+		if random.IntN(4) == 0 {
+			versions[number]++
+		}
+		versionID := uint64(versions[number])<<8 | uint64(number)
+		result := KeyResult{RequestID: requestID, KeyHash: uint64(number%50) * 0x9e3779b97f4a7c15, VersionID: versionID * uint64(min(number%7, 1))}
+		var message []byte
+		if version := versions[number] % 5; version != 0 {
+			value := buildBody(versionID, int(versionID*7919%(maxEntryBodyBytes+1000))>>(number%12))
+			result.KeyValue = kv.KeyValue{Key: []byte("key"), Value: value, CreateRevision: 1, ModRevision: versions[number], Version: version, Lease: int64(number % 3)}
+			message = wire.AppendInt(wire.AppendKeyValue(nil, wire.RangeKeyValuesField, &result.KeyValue), wire.RangeCountField, 1)
+		}
+		expected := NewRangeResponse(wire.Header{Revision: random.Int64N(3), Term: random.Uint64N(100) / 99}, message, true)
+		encoded, bodyBytes := pipe.encoder.appendKeyResult(nil, &expected.Header, &result)
+		scanner := wire.Scanner{Remaining: pipe.encoder.finishResponse(encoded)}
+		if len(scanner.Remaining) < bodyBytes {
+			referenceCount++
+		}
+		actual, err := pipe.decoder.readResponse(&scanner)
+		if err != nil || len(scanner.Remaining) > 0 || pipe.decoder.requestID != requestID || bodyBytes != len(expected.Body) ||
+			actual.Form != expected.Form || actual.Header != expected.Header || !bytes.Equal(actual.Body, expected.Body) {
+			t.Fatalf("response %d is %.40v with error %v, expected %.40v", requestID, actual, err, expected)
+		}
+		pipe.passBody(t, buildBody(random.Uint64N(10), 100))
+	}
+	if referenceCount < 500 {
+		t.Errorf("%d responses were references, expected at least 500", referenceCount)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/wire"
 )
@@ -48,6 +49,15 @@ type Response struct {
 	Form   Form
 	Header wire.Header
 	Body   []byte
+}
+
+// KeyResult is the result of a Range that has only a key.
+type KeyResult struct {
+	RequestID uint64
+	// KeyHash is a uniform hash of the key. Results whose VersionID is equal and not 0 must have an equal KeyValue.
+	KeyHash, VersionID uint64
+	// KeyValue has the Version 0 if the key does not exist.
+	KeyValue kv.KeyValue
 }
 
 // NewRangeResponse returns the shortest form of a RangeResponse without a header. isSingleKey is set if the request has no range end.
@@ -144,20 +154,12 @@ type responseState struct {
 }
 
 func (s *responseState) appendResponse(message []byte, requestID uint64, response *Response) []byte {
-	message, header := s.finishResponse(message), response.Header
-	if response.Form > FormKeyValue {
-		header = s.header
-	}
-	if header.ClusterID != s.header.ClusterID || header.MemberID != s.header.MemberID || header.Term != s.header.Term {
-		message = binary.AppendUvarint(append(message, byte(formHeader)), header.ClusterID)
-		message = binary.AppendUvarint(binary.AppendUvarint(message, header.MemberID), header.Term)
-	}
 	if response.Form <= FormKeyValue {
 		return s.appendCompactResponse(message, requestID, response)
 	}
-	message = binary.AppendVarint(append(message, byte(response.Form)), int64(requestID-s.requestID))
-	message = binary.AppendVarint(message, header.Revision-s.header.Revision)
-	s.requestID, s.header = requestID, header
+	message = binary.AppendVarint(append(s.finishResponse(message), byte(response.Form)), int64(requestID-s.requestID))
+	// The revision is that of the previous response.
+	message, s.requestID = binary.AppendVarint(message, 0), requestID
 	return protowire.AppendBytes(message, response.Body)
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -27,6 +28,8 @@ type ServerStream struct {
 	meter   *LoadMeter
 
 	isHalfClosed atomic.Bool
+	// prefetchedIndex is encoder.index, for AddKeyToBurst.
+	prefetchedIndex atomic.Pointer[dictionaryIndex]
 
 	// These fields belong to the goroutine that receives messages.
 	handler  Handler
@@ -98,20 +101,43 @@ func (s *ServerStream) RespondToRead(flushQueue *rpc.FlushQueue, requestID uint6
 	s.respondLocked(flushQueue, requestID, &response, nil)
 }
 
+// RespondWithKeys is RespondWithQuorum for each of results, which it may modify.
+func (s *ServerStream) RespondWithKeys(flushQueue *rpc.FlushQueue, header *wire.Header, results []KeyResult, quorum *raft.ReadQuorum) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.message = s.encoder.appendQuorum(s.message, quorum)
+	for index := range results {
+		var bodyBytes int
+		s.message, bodyBytes = s.encoder.appendKeyResult(s.message, header, &results[index])
+		s.countResponseLocked(flushQueue, results[index].RequestID, bodyBytes)
+	}
+}
+
+// AddKeyToBurst adds the memory that RespondWithKeys will read for a result with keyHash.
+func (s *ServerStream) AddKeyToBurst(burst *cacheline.Burst, keyHash uint64) {
+	if index := s.prefetchedIndex.Load(); index != nil {
+		cacheline.AddValue(burst, index.getKeyBucket(keyHash))
+	}
+}
+
 func (s *ServerStream) respondLocked(
 	flushQueue *rpc.FlushQueue, requestID uint64, response *Response, quorum *raft.ReadQuorum,
 ) {
+	if response.Form == FormError && s.Version < VersionCoordination && wire.HasStatusDetails(response.Body) {
+		response.Body = wire.AppendStatus(nil, wire.RemoveStatusDetails(response.GetError()))
+	}
+	s.message = s.encoder.appendResponse(s.encoder.appendQuorum(s.message, quorum), requestID, response)
+	s.countResponseLocked(flushQueue, requestID, len(response.Body))
+}
+
+// countResponseLocked follows the encoding of each response, and ensures that it is sent.
+func (s *ServerStream) countResponseLocked(flushQueue *rpc.FlushQueue, requestID uint64, bodyBytes int) {
 	if s.unansweredCount--; requestID == s.timedReadID && s.timedReadTime != 0 {
 		s.meter.recordReadLatency(max(flushQueue.GetPollTime()-s.timedReadTime, 0))
 		s.timedReadTime = 0
 	}
-	if response.Form == FormError && s.Version < VersionCoordination && wire.HasStatusDetails(response.Body) {
-		response.Body = wire.AppendStatus(nil, wire.RemoveStatusDetails(response.GetError()))
-	}
-	s.backlogBytes += len(response.Body)
-	s.rate.byteCount += len(response.Body)
-	s.message = s.encoder.appendQuorum(s.message, quorum)
-	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
+	s.backlogBytes += bodyBytes
+	if s.rate.byteCount += bodyBytes; len(s.message) >= targetMessageBytes {
 		s.sendMessageLocked(flushQueue)
 	}
 	if !s.isFlushScheduled {
