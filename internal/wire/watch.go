@@ -24,7 +24,12 @@ type WatchResponse struct {
 
 // AppendPrefix appends all fields except the events, which may follow as they are.
 func (r *WatchResponse) AppendPrefix(buffer []byte) []byte {
-	buffer = AppendInt(AppendHeader(buffer, r.Header), 2, r.WatchID)
+	return r.AppendWatchFields(AppendHeader(buffer, r.Header))
+}
+
+// AppendWatchFields appends the part of AppendPrefix that follows the header.
+func (r *WatchResponse) AppendWatchFields(buffer []byte) []byte {
+	buffer = AppendInt(buffer, 2, r.WatchID)
 	buffer = AppendBool(AppendBool(buffer, 3, r.IsCreated), 4, r.IsCanceled)
 	buffer = AppendBytes(AppendInt(buffer, 5, r.CompactRevision), 6, []byte(r.CancelReason))
 	return AppendBool(buffer, 7, r.IsFragment)

@@ -332,7 +332,7 @@ func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 		revision++
 	}
 	s.sendResponse(s.shard.flushQueue, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
-	s.shard.statistics.eventCount.Add(uint64(prefix.eventCount))
+	s.shard.counts.eventCount += uint64(prefix.eventCount)
 	r.watcher.hasRecentEvents = true
 }
 

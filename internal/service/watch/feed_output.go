@@ -173,7 +173,7 @@ func (f *feed) flushFeed() bool {
 	f.setUnchangedRevisions()
 	f.update.HasContenderStates = f.hasContenderStates()
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
-	owner.statistics.eventCount.Add(uint64(f.eventCount))
+	owner.counts.eventCount += uint64(f.eventCount)
 	f.dropEvents()
 	f.update, f.hasUpdate = wire.FeedResponse{}, false
 	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
@@ -182,7 +182,7 @@ func (f *feed) flushFeed() bool {
 // sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.
 func (f *feed) sendPage(page *Page, byteCount int) bool {
 	owner := f.stream.shard
-	owner.statistics.responseCount.Add(1)
+	owner.counts.responseCount++
 	sentBytes := f.stream.sendParts(owner.flushQueue, page.Events[:byteCount], 0)
 	if f.blockTime = 0; sentBytes < byteCount {
 		f.markBlocked()
@@ -213,7 +213,7 @@ func (f *feed) answerFetch(r *pageRead) {
 		if fetch.IsMeasurement {
 			response.Page.MeasuredBytes = page.ByteCount
 		} else {
-			owner.statistics.eventCount.Add(uint64(prefix.eventCount))
+			owner.counts.eventCount += uint64(prefix.eventCount)
 		}
 	}
 	if f.omitsContenderState && wire.MayHaveContenderState(page.Events[:byteCount]) {

@@ -43,6 +43,17 @@ type shardStatistics struct {
 	lagReport atomic.Pointer[lagReport]
 }
 
+// shardCounts holds the counters that change with each event. A quantum publishes them at its end.
+type shardCounts struct {
+	matchCount, eventCount, responseCount uint64
+}
+
+func (s *shardStatistics) publishCounts(counts shardCounts) {
+	s.matchCount.Store(counts.matchCount)
+	s.eventCount.Store(counts.eventCount)
+	s.responseCount.Store(counts.responseCount)
+}
+
 // lagReport is the immutable result of shard.checkDelays.
 type lagReport struct {
 	watchers []LaggingWatcher

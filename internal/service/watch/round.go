@@ -4,13 +4,15 @@ import (
 	"math"
 	"slices"
 	"time"
-	"unsafe"
 
 	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
+
+// deliveryGroupLength is the number of watchers whose cache misses overlap.
+const deliveryGroupLength = 2 * cacheline.GroupLength
 
 // liveState is the part of a shard that serves live watchers. A round is one scan of
 // new events followed by all sends that result from it, and may take several quanta.
@@ -37,6 +39,10 @@ type liveState struct {
 	roundBytes int
 	buffers    bufferPool
 	parts      [2][]byte
+	// parts[0] starts with the headerBytes of encodedHeader, which most consecutive responses share.
+	encodedHeader wire.Header
+	headerBytes   int
+	burst         cacheline.Burst
 
 	scanState
 	grantSearch
@@ -99,9 +105,9 @@ func (s *shard) sendDeliveries() {
 			if s.remainingCost <= 0 {
 				return
 			}
-			watchers := d.group.liveWatchers[max(d.remainingCount-cacheline.GroupLength, 0):d.remainingCount]
+			watchers := d.group.liveWatchers[max(d.remainingCount-deliveryGroupLength, 0):d.remainingCount]
 			d.remainingCount -= len(watchers)
-			prefetchWatchers(watchers)
+			s.prefetchWatchers(watchers)
 			for _, w := range slices.Backward(watchers) {
 				w.sendDelivery(d)
 			}
@@ -114,19 +120,21 @@ func (s *shard) sendDeliveries() {
 }
 
 // prefetchWatchers follows each pointer for all watchers before the next one, so that the cache misses overlap.
-func prefetchWatchers(watchers []*watcher) {
+func (s *shard) prefetchWatchers(watchers []*watcher) {
 	for _, w := range watchers {
-		cacheline.PrefetchValue(w)
+		cacheline.AddValue(&s.burst, w)
 	}
+	s.burst.Prefetch()
 	for _, w := range watchers {
-		cacheline.PrefetchRange(unsafe.Pointer(w.stream), 0, unsafe.Offsetof(w.stream.session))
+		cacheline.AddValue(&s.burst, &w.stream.transport)
+		cacheline.AddValue(&s.burst, &w.stream.isClosed)
 	}
+	s.burst.Prefetch()
+	transports := make([]rpc.ServerStream, 0, deliveryGroupLength)
 	for _, w := range watchers {
-		rpc.PrefetchStream(w.stream.transport)
+		transports = append(transports, w.stream.transport)
 	}
-	for _, w := range watchers {
-		rpc.Prefetch(w.stream.transport)
-	}
+	rpc.PrefetchSends(&s.burst, transports)
 }
 
 // sendPendingEvents sends a live watcher its events of the current round, ahead of its group.
@@ -150,7 +158,7 @@ func (w *watcher) sendDelivery(d *delivery) {
 		skipped = (&Page{Events: d.events, Next: kv.Position{Revision: owner.position}}).findPrefix(w.nextRevision-1, math.MaxInt)
 	}
 	s.sendResponse(owner.selectLiveQueue(d), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
-	owner.statistics.eventCount.Add(uint64(d.eventCount - skipped.eventCount))
+	owner.counts.eventCount += uint64(d.eventCount - skipped.eventCount)
 	w.nextRevision, w.hasRecentEvents = owner.position, true
 }
 

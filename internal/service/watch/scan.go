@@ -56,7 +56,7 @@ func (s *shard) matchEvent(event *kv.Event, encoding []byte) bool {
 		}
 	}
 	s.matches = s.index.appendMatches(s.matches[:0], event.Key)
-	s.statistics.matchCount.Add(uint64(len(s.matches)))
+	s.counts.matchCount += uint64(len(s.matches))
 	s.remainingEventCount -= max(len(s.matches), 1) + len(s.privateFeeds)
 	s.eventNumber++
 	s.plain.span, s.withPrevious.span = eventSpan{}, eventSpan{}

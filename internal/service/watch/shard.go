@@ -56,6 +56,7 @@ type shard struct {
 	now        time.Duration
 	header     wire.Header
 	spareInbox []func()
+	counts     shardCounts
 	// remainingCost is the part of quantumCost that the current kind of work has not used.
 	quantumCost, remainingCost int
 	// queueCost replaces quantumCost for each queue of requests, lagging streams and closed streams.
@@ -128,6 +129,7 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
 		s.statistics.lagReport.Store(nil)
 	}
+	s.statistics.publishCounts(s.counts)
 	if s.updateReservation(); hasMoreWork {
 		s.yieldTime = s.hub.options.Scheduler.GetTime()
 	}

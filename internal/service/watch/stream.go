@@ -473,13 +473,16 @@ func (s *stream) sendResponse(flushQueue *rpc.FlushQueue, revision int64, respon
 		return
 	}
 	owner := s.shard
-	response.Header = owner.header
-	response.Header.Revision = revision
-	owner.parts[0], owner.parts[1] = response.AppendPrefix(owner.parts[0][:0]), events
+	header := owner.header
+	if header.Revision = revision; header != owner.encodedHeader || owner.headerBytes == 0 {
+		owner.parts[0] = wire.AppendHeader(owner.parts[0][:0], header)
+		owner.encodedHeader, owner.headerBytes = header, len(owner.parts[0])
+	}
+	owner.parts[0], owner.parts[1] = response.AppendWatchFields(owner.parts[0][:owner.headerBytes]), events
 	s.transport.SendPart(flushQueue, followingBytes, owner.parts[:]...)
 	owner.parts[1] = nil
 	owner.remainingCost -= 1 + len(events)/bytesPerCostUnit
-	owner.statistics.responseCount.Add(1)
+	owner.counts.responseCount++
 }
 
 // sendParts continues a message with as much of data as the transport accepts, and returns that byte count.

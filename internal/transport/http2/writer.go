@@ -77,17 +77,25 @@ func (w *Writer) AppendData(streamID uint32, data []byte) {
 		w.queue.ReserveBytes(len(data) + (len(data)/w.MaxFrameBytes+1)*FrameHeaderBytes + trailerBytes)
 	}
 	for len(data) > 0 {
-		payloadBytes := w.queue.GetLength() - w.lastDataOffset - FrameHeaderBytes
-		if w.lastDataStreamID != streamID || payloadBytes >= w.MaxFrameBytes {
-			w.lastDataOffset, payloadBytes = w.queue.GetLength(), 0
-			w.appendFrame(http2.FrameData, 0, streamID, 0)
-			w.lastDataStreamID = streamID
+		roomBytes := w.MaxFrameBytes - (w.queue.GetLength() - w.lastDataOffset - FrameHeaderBytes)
+		if w.lastDataStreamID != streamID || roomBytes <= 0 {
+			roomBytes = w.MaxFrameBytes
 		}
-		addedBytes := min(len(data), w.MaxFrameBytes-payloadBytes)
-		w.queue.AppendBytes(data[:addedBytes])
-		binary.BigEndian.PutUint32(w.queue.GetBytes()[w.lastDataOffset:], uint32(payloadBytes+addedBytes)<<8|uint32(http2.FrameData))
-		data = data[addedBytes:]
+		data = data[copy(w.ExtendData(streamID, min(len(data), roomBytes)), data):]
 	}
+}
+
+// ExtendData is AppendData for 1 to MaxFrameBytes bytes in one frame, which it returns for the caller to fill.
+func (w *Writer) ExtendData(streamID uint32, byteCount int) []byte {
+	length := w.queue.GetLength()
+	payloadBytes := length - w.lastDataOffset - FrameHeaderBytes + byteCount
+	if w.lastDataStreamID != streamID || payloadBytes > w.MaxFrameBytes {
+		payload := w.appendFrame(http2.FrameData, 0, streamID, byteCount)
+		w.lastDataStreamID, w.lastDataOffset = streamID, length
+		return payload
+	}
+	binary.BigEndian.PutUint32(w.queue.GetBytes()[w.lastDataOffset:], uint32(payloadBytes)<<8|uint32(http2.FrameData))
+	return w.queue.ExtendBytes(byteCount)
 }
 
 // AppendEndOfData ends the local half of a stream without trailers.

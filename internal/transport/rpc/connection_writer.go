@@ -93,19 +93,25 @@ func (c *connection) appendHeadersLocked(streamID uint32, block []byte, flags h2
 // appendDataLocked queues as much of data as flow control allows, and returns that byte count.
 func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	byteCount := max(0, min(len(data), s.getSendableBytesLocked()))
+	previousBytes := c.output.GetLength()
+	c.progressPings.appendData(&c.output, s.id, data[:byteCount])
+	c.countDataLocked(s, byteCount, c.output.GetLength()-previousBytes)
+	return byteCount
+}
+
+// countDataLocked follows the frames of frameBytes that carry byteCount bytes of s.
+func (c *connection) countDataLocked(s *stream, byteCount, frameBytes int) {
 	s.sendWindowBytes -= byteCount
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
 	c.progressBytes += byteCount
-	previousBytes := c.output.GetLength()
-	if c.progressPings.appendData(&c.output, s.id, data[:byteCount]); s.sendsParts {
-		c.outputPartBytes += c.output.GetLength() - previousBytes
+	if s.sendsParts {
+		c.outputPartBytes += frameBytes
 	} else if !s.isUnary {
-		c.outputMessageBytes += c.output.GetLength() - previousBytes
+		c.outputMessageBytes += frameBytes
 	}
 	s.countPartShareLocked(byteCount)
 	s.countBytesLocked(byteCount)
-	return byteCount
 }
 
 func (c *connection) enqueueBlockedStreamLocked(s *stream) {

@@ -134,13 +134,10 @@ func (s *stream) SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[
 		return
 	}
 	s.sendHeadersLocked()
-	prefix, remainingBytes := EncodePartPrefix(parts, followingBytes)
-	if !s.isInsideMessage {
-		s.appendBytesLocked(prefix[:], remainingBytes)
-	}
-	for _, part := range parts {
-		remainingBytes -= len(part)
-		s.appendBytesLocked(part, remainingBytes)
+	if prefix, partBytes := EncodePartPrefix(parts, followingBytes); s.isInsideMessage {
+		s.appendPartsLocked(nil, parts, partBytes)
+	} else {
+		s.appendPartsLocked(prefix[:], parts, partBytes)
 	}
 	s.isInsideMessage = followingBytes > 0
 	s.updatePendingLocked()

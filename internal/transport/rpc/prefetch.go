@@ -18,17 +18,31 @@ func Prefetch(call CallInfo) {
 	}
 }
 
-// PrefetchStream starts to load the pointers that Prefetch follows. A loop over many streams calls it in an earlier pass.
-func PrefetchStream(transport ServerStream) {
-	if s, isStream := transport.(*stream); isStream {
-		cacheline.PrefetchValue(s)
+// PrefetchSends starts to load what a small send on each of transports reads, and empties burst.
+func PrefetchSends(burst *cacheline.Burst, transports []ServerStream) {
+	for _, transport := range transports {
+		if s, isStream := transport.(*stream); isStream {
+			cacheline.AddValue(burst, s)
+			cacheline.AddValue(burst, &s.isOutputReserved)
+		}
+	}
+	burst.Prefetch()
+	var previous *connection
+	for _, transport := range transports {
+		if s, isStream := transport.(*stream); isStream && s.connection != previous {
+			previous = s.connection
+			previous.prefetchSendState()
+		}
 	}
 }
 
 // PrefetchState implements Prefetcher.
 func (s *stream) PrefetchState() {
 	cacheline.PrefetchValue(s)
-	c := s.connection
+	s.connection.prefetchSendState()
+}
+
+func (c *connection) prefetchSendState() {
 	cacheline.Prefetch(unsafe.Pointer(c))
 	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.tlsState))
 }

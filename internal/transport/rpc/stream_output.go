@@ -66,15 +66,33 @@ func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) 
 		s.pending = staged
 	} else {
 		staged.ClearBytes()
-		prefix, remainingBytes := encodeMessagePrefix(parts)
-		s.appendBytesLocked(prefix[:], remainingBytes)
-		for _, part := range parts {
-			remainingBytes -= len(part)
-			s.appendBytesLocked(part, remainingBytes)
-		}
+		prefix, bodyBytes := encodeMessagePrefix(parts)
+		s.appendPartsLocked(prefix[:], parts, bodyBytes)
 	}
 	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
+}
+
+// appendPartsLocked queues prefix and the bodyBytes of parts. Most messages fit in one frame that nothing holds back,
+// and are then framed and counted once instead of once for each part.
+func (s *stream) appendPartsLocked(prefix []byte, parts [][]byte, bodyBytes int) {
+	c, byteCount := s.connection, len(prefix)+bodyBytes
+	if byteCount > 0 && s.pending.GetLength() == 0 && c.progressPings.intervalBytes == 0 &&
+		byteCount <= min(c.output.MaxFrameBytes, s.getDirectOutputRoomLocked(), s.getSendableBytesLocked()) {
+		previousBytes := c.output.GetLength()
+		payload := c.output.ExtendData(s.id, byteCount)
+		offset := copy(payload, prefix)
+		for _, part := range parts {
+			offset += copy(payload[offset:], part)
+		}
+		c.countDataLocked(s, byteCount, c.output.GetLength()-previousBytes)
+		return
+	}
+	s.appendBytesLocked(prefix, bodyBytes)
+	for _, part := range parts {
+		bodyBytes -= len(part)
+		s.appendBytesLocked(part, bodyBytes)
+	}
 }
 
 // appendBytesLocked queues data, after which followingBytes of the same message will be queued.

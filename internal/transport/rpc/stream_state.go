@@ -20,10 +20,39 @@ type stream struct {
 	isPlainHTTP bool
 	// acceptsCompression is true if the request has the header grpc-accept-encoding.
 	acceptsCompression bool
-	deadline           time.Duration
-	metadata           []*http2.HeaderField
-	authority          string
-	userAgent          string
+	carriesRenewals    bool
+	carriesEvents      bool
+
+	// The connection's mutex guards the following fields. They end the part that a send reads, which PrefetchSends loads.
+	pending reactor.ByteQueue
+	// countedPendingBytes is the share of pending in the connection's pendingBytes.
+	countedPendingBytes int
+	sendWindowBytes     int
+	// isSendClosed means that no message follows the pending bytes.
+	isSendClosed     bool
+	isReceiveClosed  bool
+	isReceivePaused  bool
+	hasSentHeaders   bool
+	isBlocked        bool
+	isWritableWaiter bool
+	needsWritable    bool
+	// awaitsInputCredit means that byteWindow.waitingStreamIDs has the stream.
+	awaitsInputCredit bool
+	// sendsParts selects the limits of GetWritableBytes. isInsideMessage means that SendPart has left a message incomplete.
+	sendsParts, isInsideMessage bool
+	// isRemoved means that the stream is closed and absent from the connection's map.
+	isRemoved bool
+	// isDispatched means that a server's unary handler was called, and isCompleted that it replied.
+	// A dispatched stream is recycled once it is both completed and removed.
+	isDispatched bool
+	isCompleted  bool
+	// isOutputReserved is set by MarkOutputReserved.
+	isOutputReserved bool
+
+	deadline  time.Duration
+	metadata  []*http2.HeaderField
+	authority string
+	userAgent string
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 
@@ -46,23 +75,15 @@ type stream struct {
 	missingContentBytes int
 	hasContentLength    bool
 	// endsOnShutdown is true for a server's streaming call.
-	endsOnShutdown  bool
-	carriesRenewals bool
-	carriesEvents   bool
+	endsOnShutdown bool
 	// isLogin selects the refusal of outcome.ConvertLoginError.
 	isLogin bool
 
 	// The connection's mutex guards the remaining fields.
-	pending reactor.ByteQueue
 	// admittedBytes is the size of a request that largeRequests has admitted, until its call is completed.
 	admittedBytes int
-	// isOutputReserved is set by MarkOutputReserved.
-	isOutputReserved bool
-	// countedPendingBytes is the share of pending in the connection's pendingBytes.
-	countedPendingBytes int
 	// drainSignal, if not nil, is notified when pending is nearly empty or the stream is removed.
 	drainSignal        WakeSignal
-	sendWindowBytes    int
 	receiveWindowBytes int
 	// trailerBlock is the encoded status of a server's stream; nil means OK.
 	trailerBlock []byte
@@ -70,24 +91,6 @@ type stream struct {
 	canceler     Canceler
 	// resetCode is sent after the trailers if the request is incomplete.
 	resetCode h2.ErrCode
-	// isSendClosed means that no message follows the pending bytes.
-	isSendClosed     bool
-	isReceiveClosed  bool
-	isReceivePaused  bool
-	hasSentHeaders   bool
-	isBlocked        bool
-	isWritableWaiter bool
-	needsWritable    bool
-	// awaitsInputCredit means that byteWindow.waitingStreamIDs has the stream.
-	awaitsInputCredit bool
-	// sendsParts selects the limits of GetWritableBytes. isInsideMessage means that SendPart has left a message incomplete.
-	sendsParts, isInsideMessage bool
-	// isRemoved means that the stream is closed and absent from the connection's map.
-	isRemoved bool
-	// isDispatched means that a server's unary handler was called, and isCompleted that it replied.
-	// A dispatched stream is recycled once it is both completed and removed.
-	isDispatched bool
-	isCompleted  bool
 }
 
 // streamPool recycles the streams of unary calls, to which no reference outlives the call.
