@@ -21,8 +21,8 @@ const (
 	maxSaveLagPercent = 125
 	// pinnedLogFactor times Config.SnapshotLogBytes bounds the log that a leader keeps for the receiver of a snapshot.
 	pinnedLogFactor = 16
-	// maxStatePinnedBytes bounds the log that is kept for a snapshot on account of that snapshot's size.
-	maxStatePinnedBytes = 512 << 20
+	// reservedPinnedBytes is the log that may be kept on account of a snapshot's size, whatever disk space is free.
+	reservedPinnedBytes = 512 << 20
 	// replayTimePerByte converts the estimated replay time to log volume, so that short but expensive commands cause saves too.
 	replayTimePerByte = 32 * time.Nanosecond
 )
@@ -34,10 +34,11 @@ func ComputeWALLimits(snapshotLogBytes int64) wal.Options {
 	return wal.Options{RetainedBytes: 4 * max(snapshotLogBytes, minSaveUnitBytes), PinnedBytes: pinnedLogFactor * snapshotLogBytes}
 }
 
-// raisePinnedLimit lets log keep as much as a snapshot of stateBytes, in the space reserved for a further copy of the data.
+// computePinnedLimit lets the WAL keep as much as a snapshot of stateBytes, in the space reserved for a further copy of the data.
 // Less than that is written during its transfer if the link is faster than the writes.
-func raisePinnedLimit(log *wal.Log, stateBytes int64) {
-	log.SetMinPinnedBytes(min(stateBytes, maxStatePinnedBytes))
+// Above reservedPinnedBytes, it takes only the part of freeDiskBytes that neither a save nor the transfer can need.
+func computePinnedLimit(stateBytes, freeDiskBytes int64) int64 {
+	return min(stateBytes, max(reservedPinnedBytes, freeDiskBytes-2*stateBytes-reservedPinnedBytes))
 }
 
 // logVolume holds running totals of three measures of the log. Each can be far above the others.

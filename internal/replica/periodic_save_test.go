@@ -14,10 +14,14 @@ import (
 // All sizes are divided by scale. A setting of 8 MiB is that of a memory limit of 256 MiB.
 func TestPinnedLogStaysWithinDocumentedSize(t *testing.T) {
 	const scale, segmentBytes = 256, 32 << 20
-	for _, test := range []struct{ snapshotLogBytes, stateBytes, expectedPinnedBytes int64 }{
-		{8 << 20, 64 << 20, 128 << 20},
-		{32 << 20, 64 << 20, 512 << 20},
-		{8 << 20, 384 << 20, 384 << 20},
+	for _, test := range []struct{ snapshotLogBytes, stateBytes, freeDiskBytes, expectedPinnedBytes int64 }{
+		{8 << 20, 64 << 20, 0, 128 << 20},
+		{32 << 20, 64 << 20, 0, 512 << 20},
+		{8 << 20, 384 << 20, 0, 384 << 20},
+		{8 << 20, 64 << 20, 1 << 40, 128 << 20},
+		{8 << 20, 1 << 30, 2 << 30, 512 << 20},
+		{8 << 20, 1 << 30, 3328 << 20, 768 << 20},
+		{8 << 20, 1 << 30, 1 << 40, 1 << 30},
 	} {
 		documentedBytes := test.expectedPinnedBytes + 192<<20
 		limits := ComputeWALLimits(test.snapshotLogBytes)
@@ -29,7 +33,7 @@ func TestPinnedLogStaysWithinDocumentedSize(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, log.Prepare())
 		log.SetPinnedIndex(1)
-		raisePinnedLimit(log, test.stateBytes/scale)
+		log.SetMinPinnedBytes(computePinnedLimit(test.stateBytes, test.freeDiskBytes) / scale)
 		for index := uint64(1); log.GetAppendedBytes() < 3*documentedBytes/scale; index++ {
 			testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{{Index: index, Term: 1}}))
 			log.Release(index)

@@ -72,7 +72,8 @@ func (c *consensusStage) sendSnapshot(header raft.Message) {
 func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
 	logger := s.config.Logger.With("member", formatID(header.To), "index", sent.Position.Index)
 	logger.Info("sending a snapshot")
-	raisePinnedLimit(s.log, s.getAccountedBytes())
+	freeDiskBytes, _ := s.config.FS.GetFreeBytes(s.config.DataDirectory) // After an error, no space counts as free.
+	s.log.SetMinPinnedBytes(computePinnedLimit(s.getAccountedBytes(), freeDiskBytes))
 	if s.machine.GetVersion() >= fsm.VersionTenures {
 		sent.AccountedBytes = s.getAccountedBytes()
 	}
