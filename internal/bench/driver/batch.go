@@ -6,10 +6,13 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
@@ -22,9 +25,9 @@ const batchConnectionsPerEndpoint = 2
 // and the growth of the dictionaries.
 const BatchBytesPerRequest = 128
 
-// batchKinds is 0 for the methods that the batch protocol does not carry.
+// batchKinds is 0 for the streams, and for the methods that the batch protocol does not carry.
 var batchKinds = [methodCount]batchrpc.Kind{
-	Range: batchrpc.KindRange, ReadTxn: batchrpc.KindReadTxn, LeaseKeepAlive: batchrpc.KindRenew,
+	Range: batchrpc.KindRange, ReadTxn: batchrpc.KindReadTxn,
 	Put: batchrpc.KindPut, Txn: batchrpc.KindTxn, LeaseGrant: batchrpc.KindGrant, LeaseRevoke: batchrpc.KindRevoke,
 }
 
@@ -55,6 +58,8 @@ type batchConnection struct {
 	channel   batchrpc.Channel
 	session   *batchrpc.Session
 	linkCount int
+	// responseBuffer belongs to the poller, and is valid within one callback.
+	responseBuffer []byte
 }
 
 func (p *batchPool) dialTransport(ctx context.Context, d *dialer, address string, options rpc.ClientOptions) (transport, error) {
@@ -70,7 +75,7 @@ func (p *batchPool) dialTransport(ctx context.Context, d *dialer, address string
 		slot.current = newBatchConnection(connection, slot)
 	}
 	slot.current.linkCount++
-	return &batchTransport{leanTransport{d, slot.current.ClientConn}, slot.current}, nil
+	return &batchTransport{leanTransport{d, slot.current.ClientConn}, slot.current, d.credentials}, nil
 }
 
 func runWithFlushQueue(task func(*rpc.FlushQueue)) {
@@ -129,6 +134,8 @@ func (c *batchConnection) failCalls(flushQueue *rpc.FlushQueue) {
 type batchTransport struct {
 	leanTransport
 	shared *batchConnection
+	// credentials repeats that of the dialer, which saves a cache miss per request.
+	credentials *atomic.Pointer[credentials]
 }
 
 func (t *batchTransport) closeConnection() {
@@ -143,31 +150,34 @@ func (t *batchTransport) closeConnection() {
 	}
 }
 
-// batchCall converts the response of one request to etcd's encoding, which the checks decode.
-type batchCall struct {
-	transport *batchTransport
-	method    Method
-	request   batchrpc.Request
-	handler   rpc.ResponseHandler
-	buffer    []byte
+func (t *batchTransport) buildRequest(kind batchrpc.Kind, body []byte) batchrpc.Request {
+	return batchrpc.Request{Kind: kind, Caller: &t.credentials.Load().caller, Body: body}
 }
 
-var batchCalls = sync.Pool{New: func() any { return new(batchCall) }}
-
-func (t *batchTransport) sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
-	kind := batchKinds[method]
-	if kind == 0 {
-		t.leanTransport.sendCall(flushQueue, method, request, handler)
-		return
+// encodeResponse converts response to etcd's encoding, which the checks decode. key is that of a FormKeyValue.
+func (c *batchConnection) encodeResponse(response *batchrpc.Response, key []byte) ([]byte, error) {
+	switch response.Form {
+	case batchrpc.FormMessage, batchrpc.FormKeyValue:
+		c.responseBuffer = response.AppendMessage(c.responseBuffer[:0], key)
+		return c.responseBuffer, nil
+	case batchrpc.FormRetry:
+		return nil, rpctypes.ErrGRPCTimeoutDueToConnectionLost
+	default:
+		return nil, response.GetError()
 	}
-	call := batchCalls.Get().(*batchCall)
-	call.transport, call.method, call.handler = t, method, handler
-	call.request = batchrpc.Request{Kind: kind, Caller: &t.dialer.credentials.Load().caller, Body: request}
-	if kind.IsWrite() {
-		call.request.Body = bytes.Clone(request)
-		t.shared.session.StartWrite(flushQueue, call.request, call)
-	} else {
-		t.shared.channel.Send(flushQueue, call)
+}
+
+// batchCall is a Call as a batchrpc.Exchange or a batchrpc.WriteHandler.
+type batchCall Call
+
+func (t *batchTransport) sendCall(flushQueue *rpc.FlushQueue, call *Call) {
+	switch kind := batchKinds[call.method]; {
+	case kind == 0:
+		t.leanTransport.sendCall(flushQueue, call)
+	case kind.IsWrite():
+		t.shared.session.StartWrite(flushQueue, t.buildRequest(kind, bytes.Clone(call.Request)), (*batchCall)(call))
+	default:
+		t.shared.channel.Send(flushQueue, (*batchCall)(call))
 	}
 }
 
@@ -177,25 +187,29 @@ func (*batchCall) RetainOutcome(retained *batchrpc.RetainedOutcome) { retained.R
 
 func (*batchCall) AwaitsOutcome() bool { return false }
 
-func (c *batchCall) GetRequest() batchrpc.Request { return c.request }
+func (c *batchCall) GetRequest() batchrpc.Request {
+	return c.transport.(*batchTransport).buildRequest(batchKinds[c.method], c.Request)
+}
+
+// PrefetchState implements rpc.Prefetcher. It includes the fields that follow the Call in its workload's request.
+func (c *batchCall) PrefetchState() {
+	const requestStateBytes = 4 * cacheline.Bytes
+	cacheline.PrefetchRange(unsafe.Pointer(c), 0, requestStateBytes)
+}
 
 func (c *batchCall) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
+	call, t := (*Call)(c), c.transport.(*batchTransport)
 	switch {
-	case response.Form == batchrpc.FormMessage || response.Form == batchrpc.FormKeyValue:
-		// Only a Range has FormKeyValue, and codec encodes its key first.
-		key, _ := protowire.ConsumeBytes(c.request.Body[1:])
-		c.buffer = response.AppendMessage(c.buffer[:0], key)
-		c.handler.HandleResponse(flushQueue, c.buffer, nil)
-	case response.Form == batchrpc.FormSeparate && c.request.Kind.IsWrite():
-		c.transport.connection.Call(flushQueue, fetchMethod, response.Body, c.handler)
+	case response.Form == batchrpc.FormSeparate && batchKinds[c.method].IsWrite():
+		t.connection.Call(flushQueue, fetchMethod, response.Body, call)
 	case response.Form == batchrpc.FormSeparate:
-		c.transport.leanTransport.sendCall(flushQueue, c.method, c.request.Body, c.handler)
-	case response.Form == batchrpc.FormRetry:
-		c.handler.HandleResponse(flushQueue, nil, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+		t.leanTransport.sendCall(flushQueue, call)
 	default:
-		c.handler.HandleResponse(flushQueue, nil, response.GetError())
+		// Only a Range has FormKeyValue, and codec encodes its key first.
+		key, _ := protowire.ConsumeBytes(c.Request[1:])
+		message, err := t.shared.encodeResponse(response, key)
+		call.HandleResponse(flushQueue, message, err)
 	}
-	batchCalls.Put(c)
 }
 
 func (t *batchTransport) openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {
@@ -210,20 +224,33 @@ type renewalStream struct {
 	rpc.ClientStream
 	transport *batchTransport
 	receiver  rpc.Receiver
+	// request is the first message, and then never changes. The stream is the batchrpc.Exchange of all equal ones.
+	request       []byte
+	requestBuffer [16]byte
 }
 
+// Send takes the message as one part.
 func (s *renewalStream) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) {
-	s.transport.sendCall(flushQueue, LeaseKeepAlive, bytes.Join(parts, nil), s)
+	if s.request == nil {
+		s.request = append(s.requestBuffer[:0], parts[0]...)
+	} else if !bytes.Equal(s.request, parts[0]) {
+		s = &renewalStream{transport: s.transport, receiver: s.receiver, request: bytes.Clone(parts[0])}
+	}
+	s.transport.shared.channel.Send(flushQueue, s)
 }
 
 // Cancel has nothing to do, because Stream ignores the events of an attempt that it canceled or that closed.
 func (*renewalStream) Cancel(*rpc.FlushQueue) {}
 
-func (s *renewalStream) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err error) {
-	if err != nil {
+func (s *renewalStream) GetRequest() batchrpc.Request {
+	return s.transport.buildRequest(batchrpc.KindRenew, s.request)
+}
+
+func (s *renewalStream) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
+	if message, err := s.transport.shared.encodeResponse(response, nil); err != nil {
 		s.receiver.HandleClose(flushQueue, err)
 	} else {
-		s.receiver.HandleMessage(flushQueue, response)
+		s.receiver.HandleMessage(flushQueue, message)
 	}
 }
 

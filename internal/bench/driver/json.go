@@ -43,10 +43,10 @@ func newJSONTransport(dialer *dialer, address string) *jsonTransport {
 	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
 }
 
-func (t *jsonTransport) sendCall(_ *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *jsonTransport) sendCall(_ *rpc.FlushQueue, call *Call) {
 	go func() {
-		response, err := t.postRequest(method, request)
-		deliverResponse(handler, response, err)
+		response, err := t.postRequest(call.method, call.Request)
+		deliverResponse(call, response, err)
 	}()
 }
 

@@ -226,7 +226,7 @@ func (l *Link) sendOrQueueCall(call *Call) {
 		return
 	}
 	call.transport = l.transport
-	l.transport.sendCall(l.Shard.flushQueue, call.method, call.Request, call)
+	l.transport.sendCall(l.Shard.flushQueue, call)
 }
 
 // tryResendCall moves call to the next connection if err means that its own had ended without processing it.

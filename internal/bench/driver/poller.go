@@ -38,8 +38,8 @@ type echoTransport struct {
 	connection *echo.Connection
 }
 
-func (t echoTransport) sendCall(flushQueue *rpc.FlushQueue, _ Method, request []byte, handler rpc.ResponseHandler) {
-	t.connection.Call(flushQueue, request, handler)
+func (t echoTransport) sendCall(flushQueue *rpc.FlushQueue, call *Call) {
+	t.connection.Call(flushQueue, call.Request, call)
 }
 
 func (echoTransport) openStream(*rpc.FlushQueue, Method, rpc.Receiver) rpc.ClientStream {

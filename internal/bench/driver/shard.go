@@ -35,6 +35,8 @@ type Shard struct {
 	arrivals   arrivalProcess
 	puts       Pool[putRequest]
 	keyBuffer  []byte
+	// messageParts is the argument of a stream's Send, which would otherwise be allocated.
+	messageParts [1][]byte
 	// outstandingCount counts unanswered calls and the work added by AddOutstanding.
 	outstandingCount int
 	// loadEndTime is 0 until the measurement has ended.

@@ -70,13 +70,13 @@ func (rawCodec) Unmarshal(data []byte, message any) error {
 
 var rawCallOptions = []grpc.CallOption{grpc.ForceCodec(rawCodec{}), grpc.WaitForReady(true)}
 
-func (t *stockTransport) sendCall(_ *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *stockTransport) sendCall(_ *rpc.FlushQueue, call *Call) {
 	// grpc-go may still read the request after a failed call has returned.
-	request = bytes.Clone(request)
+	request := bytes.Clone(call.Request)
 	go func() {
 		var response []byte
-		err := t.client.ActiveConnection().Invoke(t.dialer.attachToken(t.client.Ctx()), methodPaths[method], &request, &response, rawCallOptions...)
-		deliverResponse(handler, response, err)
+		err := t.client.ActiveConnection().Invoke(t.dialer.attachToken(t.client.Ctx()), methodPaths[call.method], &request, &response, rawCallOptions...)
+		deliverResponse(call, response, err)
 	}()
 }
 

@@ -54,7 +54,9 @@ func (l *Link) OpenStream(method Method, owner StreamOwner) *Stream {
 // Send sends message, or discards it if the stream is between calls.
 func (s *Stream) Send(message []byte) {
 	if s.attempt != nil {
-		s.attempt.call.Send(s.link.Shard.flushQueue, message)
+		shard := s.link.Shard
+		shard.messageParts[0] = message
+		s.attempt.call.Send(shard.flushQueue, shard.messageParts[:]...)
 	}
 }
 

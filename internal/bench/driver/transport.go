@@ -96,7 +96,7 @@ var methodPaths = [methodCount]string{
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
 type transport interface {
-	sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler)
+	sendCall(flushQueue *rpc.FlushQueue, call *Call)
 	openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream
 	// getDone returns a channel that is closed when the connection has failed, or nil if the stack reconnects by itself.
 	getDone() <-chan struct{}
@@ -229,8 +229,8 @@ type leanTransport struct {
 	connection *rpc.ClientConn
 }
 
-func (t *leanTransport) sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
-	t.connection.Call(flushQueue, t.dialer.credentials.Load().methods[method], request, handler)
+func (t *leanTransport) sendCall(flushQueue *rpc.FlushQueue, call *Call) {
+	t.connection.Call(flushQueue, t.dialer.credentials.Load().methods[call.method], call.Request, call)
 }
 
 func (t *leanTransport) openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {

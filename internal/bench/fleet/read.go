@@ -31,6 +31,8 @@ type readRequest struct {
 	index, count  int
 	scheduledTime time.Duration
 	known         knowledge
+	// requestBuffer backs call.Request if it fits, so that one prefetch loads both.
+	requestBuffer [96]byte
 }
 
 func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
@@ -55,6 +57,9 @@ func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
 		read.keys, read.index = f.records, f.recordZipf.DrawScatteredIndex(random)
 	}
 	read.known = f.getKnowledge(read.keys, read.index)
+	if read.call.Request == nil {
+		read.call.Request = read.requestBuffer[:0]
+	}
 	read.call.Request = codec.AppendRange(read.call.Request[:0], s.GetRange(read.keys, read.index, read.count))
 	s.drawLink(random).Send(&read.call, driver.Range, read)
 }
