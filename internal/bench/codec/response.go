@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -56,6 +57,23 @@ func (r *Response) DecodeRange(message []byte) error {
 	return r.decodeFields(message, r.readRangeField)
 }
 
+// DecodeRangeBody decodes a RangeResponse without its header, whose revision is given.
+func (r *Response) DecodeRangeBody(revision int64, body []byte) error {
+	r.resetFields(body)
+	r.Revision = revision
+	return r.readFields(r.readRangeField)
+}
+
+// DecodeKeyValue decodes the RangeResponse at revision whose one result is key. body is the mvccpb.KeyValue without the key.
+func (r *Response) DecodeKeyValue(revision int64, key, body []byte) error {
+	r.resetFields(nil)
+	r.Revision = revision
+	r.Count = 1
+	r.KeyValues = append(r.KeyValues, KeyValue{})
+	r.KeyValues[0].Key = key
+	return r.KeyValues[0].mergeMessage(body)
+}
+
 // DecodeTxn decodes a TxnResponse without nested transactions.
 func (r *Response) DecodeTxn(message []byte) error {
 	return r.decodeFields(message, func(field *fieldReader) {
@@ -92,7 +110,18 @@ func (r *Response) DecodeLock(message []byte) error {
 }
 
 func (r *Response) decodeFields(message []byte, readField func(*fieldReader)) error {
-	*r = Response{KeyValues: r.KeyValues[:0], reader: fieldReader{rest: message}}
+	r.resetFields(message)
+	return r.readFields(readField)
+}
+
+func (r *Response) resetFields(message []byte) {
+	keyValues := r.KeyValues[:0]
+	*r = Response{}
+	r.KeyValues = keyValues
+	r.reader.rest = message
+}
+
+func (r *Response) readFields(readField func(*fieldReader)) error {
 	for r.reader.readField() {
 		if r.reader.number == 1 {
 			r.Revision = r.reader.readNestedInteger(3)
@@ -207,41 +236,54 @@ func (f *fieldReader) readField() bool {
 	if len(f.rest) == 0 || f.err != nil {
 		return false
 	}
-	// Most fields have a one-byte tag followed by a one-byte integer or length.
-	if len(f.rest) >= 2 && f.rest[0]|f.rest[1] < 0x80 {
-		tag, value := f.rest[0], int(f.rest[1])
-		f.number = protowire.Number(tag >> 3)
-		if wireType := protowire.Type(tag & 7); wireType == protowire.VarintType {
-			f.integer, f.bytes, f.rest = int64(value), nil, f.rest[2:]
-			return true
-		} else if wireType == protowire.BytesType && 2+value <= len(f.rest) {
-			f.integer, f.bytes, f.rest = 0, f.rest[2:2+value], f.rest[2+value:]
-			return true
+	number, integer, content, rest := consumeField(f.rest)
+	if number < 0 {
+		f.err = ErrMalformed
+		return false
+	}
+	f.number, f.integer, f.bytes, f.rest = number, integer, content, rest
+	return true
+}
+
+// consumeField decodes the first field of input, which must not be empty. If it is malformed, number is -1 and rest is empty.
+// The results fit in registers, so a loop over it is faster than one over a fieldReader.
+func consumeField(input []byte) (number protowire.Number, integer int64, content, rest []byte) {
+	// Most fields have a one-byte tag, followed by an integer or a length of up to 63 bits.
+	if tag := input[0]; tag < 0x80 && tag >= 1<<3 && tag&5 == 0 {
+		for index := 1; index < min(len(input), binary.MaxVarintLen64); index++ {
+			integer |= int64(input[index]&0x7f) << (7 * (index - 1) & 63)
+			if input[index] >= 0x80 {
+				continue
+			}
+			if rest = input[index+1:]; protowire.Type(tag&7) == protowire.VarintType {
+				return protowire.Number(tag >> 3), integer, nil, rest
+			} else if integer <= int64(len(rest)) {
+				return protowire.Number(tag >> 3), 0, rest[:integer], rest[integer:]
+			}
+			break
 		}
 	}
-	number, wireType, tagLength := protowire.ConsumeTag(f.rest)
-	if tagLength < 0 {
-		f.err = ErrMalformed
-		return false
+	return consumeAnyField(input)
+}
+
+func consumeAnyField(input []byte) (number protowire.Number, integer int64, content, rest []byte) {
+	number, wireType, length := protowire.ConsumeTag(input)
+	if length < 0 {
+		return -1, 0, nil, nil
 	}
-	content := f.rest[tagLength:]
-	var integer uint64
-	var length int
-	f.bytes = nil
-	switch wireType {
+	var value uint64
+	switch rest = input[length:]; wireType {
 	case protowire.VarintType:
-		integer, length = protowire.ConsumeVarint(content)
+		value, length = protowire.ConsumeVarint(rest)
 	case protowire.BytesType:
-		f.bytes, length = protowire.ConsumeBytes(content)
+		content, length = protowire.ConsumeBytes(rest)
 	default:
-		length = protowire.ConsumeFieldValue(number, wireType, content)
+		length = protowire.ConsumeFieldValue(number, wireType, rest)
 	}
 	if length < 0 {
-		f.err = ErrMalformed
-		return false
+		return -1, 0, nil, nil
 	}
-	f.number, f.integer, f.rest = number, int64(integer), content[length:]
-	return true
+	return number, int64(value), content, rest[length:]
 }
 
 func (f *fieldReader) inheritError(nested *fieldReader) {
@@ -252,35 +294,46 @@ func (f *fieldReader) inheritError(nested *fieldReader) {
 
 // readNestedInteger returns the integer field number of the message in the current field.
 func (f *fieldReader) readNestedInteger(number protowire.Number) (value int64) {
-	nested := fieldReader{rest: f.bytes}
-	for nested.readField() {
-		if nested.number == number {
-			value = nested.integer
+	for input := f.bytes; len(input) > 0; {
+		nestedNumber, integer, _, rest := consumeField(input)
+		if nestedNumber == number {
+			value = integer
+		} else if nestedNumber < 0 {
+			f.err = ErrMalformed
 		}
+		input = rest
 	}
-	f.inheritError(&nested)
 	return value
 }
 
 func (f *fieldReader) readKeyValue(keyValue *KeyValue) {
-	nested := fieldReader{rest: f.bytes}
-	for nested.readField() {
-		switch nested.number {
-		case 1:
-			keyValue.Key = nested.bytes
-		case 2:
-			keyValue.CreateRevision = nested.integer
-		case 3:
-			keyValue.ModRevision = nested.integer
-		case 4:
-			keyValue.Version = nested.integer
-		case 5:
-			keyValue.Value = nested.bytes
-		case 6:
-			keyValue.LeaseID = nested.integer
-		case coordinationpb.ContenderStateField:
-			keyValue.ContenderState = nested.integer
-		}
+	if err := keyValue.mergeMessage(f.bytes); err != nil {
+		f.err = err
 	}
-	f.inheritError(&nested)
+}
+
+func (k *KeyValue) mergeMessage(message []byte) error {
+	for len(message) > 0 {
+		number, integer, content, rest := consumeField(message)
+		switch number {
+		case -1:
+			return ErrMalformed
+		case 1:
+			k.Key = content
+		case 2:
+			k.CreateRevision = integer
+		case 3:
+			k.ModRevision = integer
+		case 4:
+			k.Version = integer
+		case 5:
+			k.Value = content
+		case 6:
+			k.LeaseID = integer
+		case coordinationpb.ContenderStateField:
+			k.ContenderState = integer
+		}
+		message = rest
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // batchConnectionsPerEndpoint lets the shards of one machine reach every poller of a replica.
@@ -158,7 +159,9 @@ func (t *batchTransport) buildRequest(kind batchrpc.Kind, body []byte) batchrpc.
 func (c *batchConnection) encodeResponse(response *batchrpc.Response, key []byte) ([]byte, error) {
 	switch response.Form {
 	case batchrpc.FormMessage, batchrpc.FormKeyValue:
-		c.responseBuffer = response.AppendMessage(c.responseBuffer[:0], key)
+		// The checks use no other field of the header.
+		shortened := batchrpc.Response{Form: response.Form, Header: wire.Header{Revision: response.Header.Revision}, Body: response.Body}
+		c.responseBuffer = shortened.AppendMessage(c.responseBuffer[:0], key)
 		return c.responseBuffer, nil
 	case batchrpc.FormRetry:
 		return nil, rpctypes.ErrGRPCTimeoutDueToConnectionLost
@@ -199,17 +202,36 @@ func (c *batchCall) PrefetchState() {
 
 func (c *batchCall) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	call, t := (*Call)(c), c.transport.(*batchTransport)
+	completer, isRange := c.completer.(RangeCompleter)
 	switch {
+	case isRange && (response.Form == batchrpc.FormMessage || response.Form == batchrpc.FormKeyValue):
+		c.completeRange(flushQueue, completer, response)
 	case response.Form == batchrpc.FormSeparate && batchKinds[c.method].IsWrite():
 		t.connection.Call(flushQueue, fetchMethod, response.Body, call)
 	case response.Form == batchrpc.FormSeparate:
 		t.leanTransport.sendCall(flushQueue, call)
 	default:
-		// Only a Range has FormKeyValue, and codec encodes its key first.
-		key, _ := protowire.ConsumeBytes(c.Request[1:])
-		message, err := t.shared.encodeResponse(response, key)
+		message, err := t.shared.encodeResponse(response, c.getRangeKey())
 		call.HandleResponse(flushQueue, message, err)
 	}
+}
+
+// getRangeKey is for FormKeyValue. Only a Range has that form, and codec encodes its key first.
+func (c *batchCall) getRangeKey() []byte {
+	key, _ := protowire.ConsumeBytes(c.Request[1:])
+	return key
+}
+
+func (c *batchCall) completeRange(flushQueue *rpc.FlushQueue, completer RangeCompleter, response *batchrpc.Response) {
+	s := c.shard
+	s.lockShard(flushQueue)
+	s.outstandingCount--
+	if response.Form == batchrpc.FormKeyValue {
+		completer.CompleteRange(s.Response.DecodeKeyValue(response.Header.Revision, c.getRangeKey(), response.Body))
+	} else {
+		completer.CompleteRange(s.Response.DecodeRangeBody(response.Header.Revision, response.Body))
+	}
+	s.unlockShard()
 }
 
 func (t *batchTransport) openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {

@@ -186,6 +186,12 @@ type Completer interface {
 	CompleteCall(response []byte, err error)
 }
 
+// RangeCompleter is the Completer of a Range that saves BatchClient the conversion to etcd's encoding.
+type RangeCompleter interface {
+	// CompleteRange may replace a CompleteCall without an error. Shard.Response holds the decoded response.
+	CompleteRange(decodingErr error)
+}
+
 // CompleterFunc adapts a function to Completer.
 type CompleterFunc func(response []byte, err error)
 

@@ -65,8 +65,17 @@ func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
 }
 
 func (r *readRequest) CompleteCall(message []byte, err error) {
+	if err != nil {
+		r.shard.reads.Put(r)
+		return
+	}
+	r.CompleteRange(r.shard.Response.DecodeRange(message))
+}
+
+// CompleteRange implements driver.RangeCompleter.
+func (r *readRequest) CompleteRange(decodingErr error) {
 	s, response := r.shard, &r.shard.Response
-	if err == nil && s.CheckDecoding(response.DecodeRange(message)) {
+	if s.CheckDecoding(decodingErr) {
 		s.RecordRequest(report.Read, r.scheduledTime)
 		s.CheckReadRevision(response.Revision, r.known.revision)
 		if r.keys == s.fleet.lockKeys {
