@@ -30,3 +30,35 @@ func checkRankFrequencies(t *testing.T, exponent float64) {
 		}
 	}
 }
+
+func TestApproximationChangesNoRank(t *testing.T) {
+	const drawCount = 100_000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, exponent := range []float64{0, 0.5, ZipfExponent, 0.9999999, 1.01, 1.5, 3, 10} {
+		for _, rankCount := range []int{1, 2, 50, 8000, 8_000_000, 100_000_000} {
+			zipf, certainCount := NewZipfWithExponent(rankCount, exponent), 0
+			for range drawCount {
+				uniform := random.Float64()
+				rank, isCertain := zipf.approximateRank(uniform)
+				if !isCertain {
+					continue
+				}
+				certainCount++
+				if expected, isAccepted := zipf.computeRank(uniform); rank != expected || !isAccepted {
+					t.Fatalf("exponent %g, %d ranks, uniform %v: rank is %d, expected %d (accepted: %t)",
+						exponent, rankCount, uniform, rank, expected, isAccepted)
+				}
+			}
+			if exponent == ZipfExponent && certainCount < drawCount/2 {
+				t.Errorf("%d ranks: only %d of %d draws were approximated", rankCount, certainCount, drawCount)
+			}
+		}
+	}
+}
+
+func BenchmarkDrawRank(b *testing.B) {
+	zipf, random := NewZipf(8000), rand.New(rand.NewPCG(1, 2))
+	for b.Loop() {
+		zipf.DrawRank(random)
+	}
+}
