@@ -139,14 +139,36 @@ type requestEncoder struct {
 	message      []byte
 	requestCount int
 	handles      map[Caller]uint64
-	tableBytes   int
+	// latestCallers has the latest caller of each ClientID among handles. A comparison with it saves hashing the token.
+	latestCallers map[uint64]*definedCaller
+	tableBytes    int
+}
+
+type definedCaller struct {
+	Caller
+	handle uint64
+}
+
+// resolveHandle defines caller if it has no handle.
+func (e *requestEncoder) resolveHandle(caller *Caller) uint64 {
+	latest := e.latestCallers[caller.ClientID]
+	if latest != nil && latest.Caller == *caller {
+		return latest.handle
+	}
+	handle, isDefined := e.handles[*caller]
+	if !isDefined {
+		handle = e.defineCaller(caller)
+	}
+	if latest = e.latestCallers[caller.ClientID]; latest == nil {
+		latest = new(definedCaller)
+		e.latestCallers[caller.ClientID] = latest
+	}
+	*latest = definedCaller{*caller, handle}
+	return handle
 }
 
 func (e *requestEncoder) appendRequest(request *Request) {
-	handle, isDefined := e.handles[*request.Caller]
-	if !isDefined {
-		handle = e.defineCaller(request.Caller)
-	}
+	handle := e.resolveHandle(request.Caller)
 	kind := uint64(request.Kind)
 	if request.Deadline != 0 {
 		kind |= deadlineFlag
@@ -173,6 +195,7 @@ func (e *requestEncoder) allowSpeculation() {
 func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 	if e.tableBytes += caller.getTableBytes(); e.handles == nil || e.tableBytes > maxCallerTableBytes {
 		e.handles, e.tableBytes = map[Caller]uint64{}, caller.getTableBytes()
+		e.latestCallers = map[uint64]*definedCaller{}
 	}
 	handle = uint64(len(e.handles))
 	e.handles[*caller] = handle
