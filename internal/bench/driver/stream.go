@@ -36,11 +36,12 @@ type Stream struct {
 // streamAttempt is one call of a Stream. It repeats the shard and the owner, which saves two cache misses per message.
 type streamAttempt struct {
 	shard *Shard
-	// owner is nil once the attempt is abandoned.
-	owner      StreamOwner
-	stream     *Stream
-	call       rpc.ClientStream
-	hasMessage bool
+	// owner never changes, so PrefetchState needs no lock.
+	owner       StreamOwner
+	stream      *Stream
+	call        rpc.ClientStream
+	hasMessage  bool
+	isAbandoned bool
 }
 
 // OpenStream opens a stream of method, at once if the link is connected.
@@ -98,14 +99,21 @@ func (s *Stream) openAttempt() {
 func (s *Stream) abandonAttempt() {
 	if s.attempt != nil {
 		s.attempt.call.Cancel(s.link.Shard.flushQueue)
-		s.attempt.owner = nil
+		s.attempt.isAbandoned = true
 		s.attempt, s.BreakTime = nil, s.link.Shard.Now
+	}
+}
+
+// PrefetchState implements rpc.Prefetcher.
+func (a *streamAttempt) PrefetchState() {
+	if prefetcher, canPrefetch := a.owner.(rpc.Prefetcher); canPrefetch {
+		prefetcher.PrefetchState()
 	}
 }
 
 func (a *streamAttempt) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	a.shard.lockShard(flushQueue)
-	if a.owner != nil {
+	if !a.isAbandoned {
 		if !a.hasMessage {
 			a.hasMessage = true
 			a.stream.backoff = 0
@@ -119,7 +127,7 @@ func (a *streamAttempt) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	stream, shard := a.stream, a.shard
 	shard.lockShard(flushQueue)
 	defer shard.unlockShard()
-	if a.owner == nil || shard.Run.ctx.Err() != nil {
+	if a.isAbandoned || shard.Run.ctx.Err() != nil {
 		return
 	}
 	if stream.Restart(); errors.Is(err, rpc.ErrTooManyCalls) {

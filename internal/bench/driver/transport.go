@@ -215,6 +215,7 @@ func (d *dialer) dialTransport(ctx context.Context, address string, poller polle
 	}
 	options := rpc.ClientOptions{TLSConfig: d.tlsConfig, Poller: poller.(*reactor.Poller), StreamWindowBytes: streamWindowBytes}
 	if d.options.Client == BatchClient {
+		options.PrefetchesStreams = true
 		return d.batchPool.dialTransport(ctx, d, address, options)
 	}
 	connection, err := rpc.Dial(ctx, address, options)

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
+	"quorate/internal/platform/cacheline"
 )
 
 // A worker's watches are its configuration classes followed by its lock. A watch's ID is its index.
@@ -114,6 +115,9 @@ func (w *watcher) getKnownRevision(watchIndex int) int64 {
 	keys, count := w.shard.fleet.getWatchedKeys(watchIndex)
 	return keys.GetKnownRevision(w.progress.cursors[watchIndex].firstIndex, count)
 }
+
+// PrefetchState implements rpc.Prefetcher.
+func (w *watcher) PrefetchState() { cacheline.PrefetchValue(w) }
 
 func (w *watcher) HandleMessage(message []byte) {
 	s := w.shard

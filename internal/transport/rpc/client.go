@@ -44,6 +44,8 @@ type ClientOptions struct {
 	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
 	HasReadPriority bool
+	// PrefetchesStreams suits a connection with thousands of streams. A Receiver that is a Prefetcher is included.
+	PrefetchesStreams bool
 }
 
 // ClientConn is one connection to a gRPC server. It does not reconnect.
@@ -92,6 +94,7 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 	}
 	conn := &ClientConn{}
 	c := &conn.connection
+	c.prefetchesStreams = options.PrefetchesStreams
 	if err := c.initializeConnection(handshaken, c, limits, options.Poller); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type readerState struct {
 	callWindow    callWindow
 	linkState     linkState
 	refusalState
+	prefetchesStreams bool
 }
 
 // HandleInput implements reactor.Handler.
@@ -36,7 +37,11 @@ func (c *connection) HandleInput(flushQueue *FlushQueue, input []byte) (rest []b
 	headers := reactor.GetQueueState[http2.HeaderList](flushQueue)
 	defer c.finishRefusals(flushQueue)
 	remainingBytes := len(input)
+	unprefetchedBytes := len(input)
 	return c.reader.ReadFrames(input, func(f http2.Frame) error {
+		if c.prefetchesStreams && remainingBytes <= unprefetchedBytes {
+			unprefetchedBytes = c.prefetchFrameStreams(input[len(input)-remainingBytes:])
+		}
 		c.remainingInputBytes, remainingBytes = remainingBytes, remainingBytes-http2.FrameHeaderBytes-len(f.Payload)
 		switch f.Kind {
 		case h2.FrameData:
