@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -70,6 +71,57 @@ func TestValueIsValidOnlyUnchangedAndForItsKey(t *testing.T) {
 			if _, isValid := VerifyValue(key, changed); isValid {
 				t.Fatalf("value of size %d is valid with byte %d changed", size, index)
 			}
+		}
+	}
+}
+
+func TestFieldFastPathMatchesProtowire(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200_000 {
+		input := make([]byte, 1+random.IntN(14))
+		// Few short varints would occur among uniform bytes, and few long ones.
+		mask, flag := byte(1<<(1+random.IntN(8))-1), byte(random.IntN(2)<<7)
+		for index := range input {
+			input[index] = byte(random.Uint32())&mask | flag
+		}
+		input[0] = byte(random.Uint32())
+		input[random.IntN(len(input))] &= 0x7f
+		number, integer, content, rest := consumeField(input)
+		expectedNumber, expectedInteger, expectedContent, expectedRest := consumeAnyField(input)
+		if number != expectedNumber || integer != expectedInteger || !bytes.Equal(content, expectedContent) || len(rest) != len(expectedRest) {
+			t.Fatalf("%x decodes to %d, %d, %x, %x, expected %d, %d, %x, %x",
+				input, number, integer, content, rest, expectedNumber, expectedInteger, expectedContent, expectedRest)
+		}
+	}
+}
+
+func TestBatchedFormsDecodeLikeRangeResponse(t *testing.T) {
+	const revision = 1 << 41
+	key := []byte("key")
+	keyValue := &mvccpb.KeyValue{Value: make([]byte, 300), CreateRevision: 2, ModRevision: 1 << 40, Version: 3, Lease: -5}
+	keyValueBody, _ := proto.Marshal(keyValue)
+	keyValue.Key = key
+	message := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{keyValue}, Count: 1}
+	rangeBody, _ := proto.Marshal(message)
+	message.Header = &pb.ResponseHeader{Revision: revision}
+	encoded, _ := proto.Marshal(message)
+	var expected, actual Response
+	if err := expected.DecodeRange(encoded); err != nil {
+		t.Fatal(err)
+	}
+	for name, decode := range map[string]func(missingBytes int) error{
+		"DecodeKeyValue": func(missingBytes int) error {
+			return actual.DecodeKeyValue(revision, key, keyValueBody[:len(keyValueBody)-missingBytes])
+		},
+		"DecodeRangeBody": func(missingBytes int) error {
+			return actual.DecodeRangeBody(revision, rangeBody[:len(rangeBody)-missingBytes])
+		},
+	} {
+		if decode(1) == nil {
+			t.Errorf("%s accepted a truncated body", name)
+		}
+		if err := decode(0); err != nil || actual.Revision != revision || actual.Count != 1 || !reflect.DeepEqual(actual.KeyValues, expected.KeyValues) {
+			t.Errorf("%s returned %v and decoded %+v, expected %+v", name, err, actual, expected)
 		}
 	}
 }

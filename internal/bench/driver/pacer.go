@@ -23,7 +23,6 @@ const (
 // runPacer sends the shard's requests at their scheduled times, and reads its connections in between, until
 // ctx ends. It waits in epoll with a timeout in nanoseconds: Go's own timers round up to a millisecond when idle.
 func (s *Shard) runPacer(ctx context.Context) {
-	defer s.poller.Close()
 	loop := s.Run.Options.Threads.BindPoller(s.Index)
 	var flushQueue rpc.FlushQueue
 	var flushTime time.Duration
@@ -44,6 +43,8 @@ func (s *Shard) runPacer(ctx context.Context) {
 		}
 		s.poller.Poll(&flushQueue, timeout)
 	}
+	// If it were deferred, a callback's panic would become a deadlock on the shard's mutex.
+	s.poller.Close()
 }
 
 // runDueWork runs the timers and arrivals that are due, and returns when to run it again. Timers go first:

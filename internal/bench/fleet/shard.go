@@ -59,6 +59,10 @@ func (s *fleetShard) startLoad() {
 	f := s.fleet
 	share := float64(len(s.workers)) / float64(f.hostCount*f.WorkersPerHost)
 	driver.StartDrawnArrivals(s.Shard, f.totalRate*share, s.drawArrival, func(drawn *arrival, scheduledTime time.Duration) {
+		if drawn.workerIndex >= len(s.workers) {
+			// It was drawn before loseHosts.
+			drawn.workerIndex %= len(s.workers)
+		}
 		if drawn.operation != nil {
 			drawn.operation.send(s, drawn, scheduledTime)
 		}

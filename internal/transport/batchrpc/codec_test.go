@@ -135,3 +135,21 @@ func TestBothEndsCountCallerTableAlike(t *testing.T) {
 		testutil.RequireResult(decoder.decodeMessage(nil, encodeRequests(encoder, Request{Kind: KindRange, Caller: &Caller{ClientID: clientID}})))(t)
 	}
 }
+
+func TestCallersWithOneClientIDKeepTheirHandles(t *testing.T) {
+	var encoder requestEncoder
+	var decoder requestDecoder
+	callers := []Caller{{Token: "a"}, {Token: "b"}, {Token: "b", RequiresLeader: true}}
+	// The encoder must not depend on the address of a caller.
+	var caller Caller
+	for _, index := range []int{0, 0, 1, 0, 2, 1, 1, 2} {
+		caller = callers[index]
+		message := encodeRequests(&encoder, Request{Kind: KindRange, Caller: &caller})
+		if actual := testutil.RequireResult(decoder.decodeMessage(nil, message))(t)[0].Caller; *actual != caller {
+			t.Fatalf("caller is %+v, expected %+v", *actual, caller)
+		}
+	}
+	if len(decoder.callers) != len(callers) {
+		t.Errorf("%d callers were defined, expected %d", len(decoder.callers), len(callers))
+	}
+}
