@@ -45,7 +45,9 @@ func NewZipfWithExponent(count int, exponent float64) Zipf {
 }
 
 func (z *Zipf) fitSegment(index int) segment {
-	invert := func(fraction float64) float64 { return z.invertIntegral(z.getArea((float64(index) + fraction) / segmentCount)) }
+	invert := func(fraction float64) float64 {
+		return z.invertIntegral(z.getArea((float64(index) + fraction) / segmentCount))
+	}
 	first, middle, last := invert(0), invert(0.5), invert(1)
 	s := segment{constant: first, linear: 4*middle - 3*first - last, quadratic: 2 * (first + last - 2*middle)}
 	// The error has about one extremum in each half. The margins cover its position and the rounding of invertIntegral.
