@@ -19,8 +19,10 @@ import (
 // Options are the settings that all workloads share.
 type Options struct {
 	// Threads binds the shards to cores. It may be nil.
-	Threads   *eventloop.Threads
-	Endpoints []string
+	Threads *eventloop.Threads
+	// SharesCores means that proxies run on the cores of this process, so the shards sleep instead of polling.
+	SharesCores bool
+	Endpoints   []string
 	// ControlEndpoints, if set, serve setup and the final checks instead of Endpoints.
 	ControlEndpoints []string
 	// Hosts is empty, or describes this process's hosts, the first of which has the index FirstHost.

@@ -16,6 +16,8 @@ const (
 	// minPacerSleep is the shortest wait worth a sleep. A shorter one is spent polling: on a virtual machine
 	// a wake-up costs tens of microseconds, and on loopback the server pays for it (journal/load-generator.md).
 	minPacerSleep = 200 * time.Microsecond
+	// timerSlack is what Linux adds to a sleep by default. On shared cores a shard polls only for shorter waits.
+	timerSlack = 50 * time.Microsecond
 	// maxPacerSleep bounds the lateness of a timer that is scheduled while the pacer sleeps.
 	maxPacerSleep = time.Millisecond
 )
@@ -37,14 +39,21 @@ func (s *Shard) runPacer(ctx context.Context) {
 		flushQueue.Flush()
 		flushTime = clock.ReadMonotonic()
 		loop.YieldIfDue(flushTime)
-		timeout := wakeTime - flushTime
-		if timeout < minPacerSleep {
-			timeout = 0
-		}
-		s.poller.Poll(&flushQueue, timeout)
+		s.poller.Poll(&flushQueue, s.getPollTimeout(wakeTime-flushTime))
 	}
 	// If it were deferred, a callback's panic would become a deadlock on the shard's mutex.
 	s.poller.Close()
+}
+
+// getPollTimeout returns 0 for a wait that is spent polling.
+func (s *Shard) getPollTimeout(wait time.Duration) time.Duration {
+	switch {
+	case s.Run.Options.SharesCores:
+		return max(wait-timerSlack, 0)
+	case wait < minPacerSleep:
+		return 0
+	}
+	return wait
 }
 
 // runDueWork runs the timers and arrivals that are due, and returns when to run it again. Timers go first:

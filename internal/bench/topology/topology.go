@@ -166,6 +166,7 @@ func (d *Deployment) prepareHosts(ctx context.Context, hostCount int) error {
 	}
 	if len(d.Processes) > 0 {
 		options.RestartProxies = d.restartProxies
+		options.SharesCores = len(d.config.ProxyCores) == 0
 	}
 	options.Observers = append(options.Observers, d.observeProxyExits)
 	if options.ProcessIndex == 0 && len(options.ServerPIDs) == 0 {
