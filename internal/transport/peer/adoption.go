@@ -67,6 +67,11 @@ func (d *Discovery) adoptIdentity(o *observations) (raft.Identity, error) {
 
 // buildNonMemberError explains how to join clusterID, and how to leave it aside.
 func (d *Discovery) buildNonMemberError(o *observations, clusterID uint64) error {
+	if names := o.listProbingMembers(d.options.PeerAddress); len(names) > 0 && !d.hasMemberAtSeed(o, clusterID) {
+		return fmt.Errorf("cluster %x has no member with the peer address %s, but still runs: run `quorate member add` or `quorate member replace`. "+
+			"To start an empty cluster beside it, restart %s without that address in --cluster, and remove these files while all their replicas are stopped: %s",
+			clusterID, d.options.PeerAddress, strings.Join(names, ", "), strings.Join(d.listSightingFiles(o), ", "))
+	}
 	if !d.isContactedDirectly(o, clusterID) {
 		return fmt.Errorf("cluster %x has no member with the peer address %s and none in --cluster, but was seen earlier and still runs. "+
 			"To start an empty cluster beside it, remove these files while all their replicas are stopped: %s",

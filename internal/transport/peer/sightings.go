@@ -37,17 +37,16 @@ func (d *Discovery) isReassignedSince(sighting raft.Sighting) bool {
 	if len(formerSeeds) == 0 || len(d.options.Seeds) < 2 {
 		return false
 	}
-	formerMachines := slices.Concat(formerSeeds, sighting.Members)
-	return !slices.ContainsFunc(d.options.Seeds, func(seed raft.Member) bool {
-		_, isFormer := findMemberAt(formerMachines, seed.PeerAddress)
-		return isFormer && seed.PeerAddress != d.options.PeerAddress
-	})
+	return !hasOtherMachine(d.options.Seeds, slices.Concat(formerSeeds, sighting.Members), d.options.PeerAddress)
 }
 
 // isContactedDirectly reports whether a member of clusterID has dialed in or answered at a seed.
 func (d *Discovery) isContactedDirectly(o *observations, clusterID uint64) bool {
-	return slices.ContainsFunc(o.callers, func(remote hello) bool { return remote.ClusterID == clusterID }) ||
-		slices.ContainsFunc(d.options.Seeds, func(seed raft.Member) bool { return o.responses[seed.PeerAddress].ClusterID == clusterID })
+	return slices.ContainsFunc(o.callers, func(remote hello) bool { return remote.ClusterID == clusterID }) || d.hasMemberAtSeed(o, clusterID)
+}
+
+func (d *Discovery) hasMemberAtSeed(o *observations, clusterID uint64) bool {
+	return slices.ContainsFunc(d.options.Seeds, func(seed raft.Member) bool { return o.responses[seed.PeerAddress].ClusterID == clusterID })
 }
 
 // listRecordableMembers omits the clusters that only a peer has seen, with another --cluster.

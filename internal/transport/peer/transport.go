@@ -155,6 +155,11 @@ func (t *Transport) Start(handler Handler) {
 	}
 	t.updateLinks()
 	t.goroutines.Go(t.checkConnections)
+	for _, seed := range t.options.Seeds {
+		if seed.PeerAddress != t.options.PeerAddress {
+			t.goroutines.Go(func() { t.probeFormerSeed(seed.PeerAddress) })
+		}
+	}
 }
 
 // Close closes the listener first, so that a peer's redial is refused, and then every connection.
