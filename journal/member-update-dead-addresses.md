@@ -7,8 +7,9 @@
 **Cause.** The check of the quorum applied only to changes of the number of voters.
 
 **Fix.** The replica that serves the update dials every voter at the address that it would have. It refuses if no majority answers, unless the moved voter is the only absent one, or did not answer before either.
-The check precedes the proposal, so two concurrent updates can both pass it.
+The check precedes the proposal, so at first two concurrent updates could both pass it. The proposal now names the voters and addresses that were checked. The leader refuses it if they have changed, and the replica checks again.
+The log holds only the outcome, so its format is unchanged. A leader of release 0.5 ignores that field.
 
 **Cost.** One connection to each voter per update.
 
-**Test.** e2e: `TestUpdatesToDeadAddressesKeepQuorum`.
+**Tests.** e2e: `TestUpdatesToDeadAddressesKeepQuorum`, `TestConcurrentUpdatesToDeadAddressesKeepQuorum`.

@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -72,6 +74,17 @@ func (m Membership) CountVoters() int {
 // GetQuorumSize returns the size of the smallest majority of the voters.
 func (m Membership) GetQuorumSize() int {
 	return m.CountVoters()/2 + 1
+}
+
+// FormatVoters returns a text that differs between two memberships if their voters or those voters' peer addresses do.
+func (m Membership) FormatVoters() string {
+	var text strings.Builder
+	for _, member := range m {
+		if !member.IsLearner {
+			fmt.Fprintf(&text, "%x=%s ", member.ID, member.PeerAddress)
+		}
+	}
+	return text.String()
 }
 
 func (m Membership) countVotersWhere(isCounted func(MemberID) bool) int {

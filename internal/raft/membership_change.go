@@ -32,6 +32,9 @@ type MembershipChange struct {
 	// MinMatchIndex is the entry that a voter must have saved to count toward the quorum that remains.
 	// Heartbeats alone would count a voter for half an election timeout after it froze.
 	MinMatchIndex uint64 `json:"minMatchIndex,omitempty"`
+	// ExpectedVoters, unless it is empty, is FormatVoters of the membership against which the proposer has checked the change.
+	// A leader of release 0.5 ignores it.
+	ExpectedVoters string `json:"expectedVoters,omitempty"`
 }
 
 // ChangeError is the reason for which a leader refused a MembershipChange.
@@ -51,6 +54,7 @@ const (
 	ErrLearnerNotReady  ChangeError = "learner has not caught up with the leader"
 	ErrVoterNotReady    ChangeError = "a promotion to an odd number of voters needs every voter to be healthy; remove failed members first"
 	ErrQuorumAtRisk     ChangeError = "too few healthy voters would remain for a quorum"
+	ErrVotersChanged    ChangeError = "another change of the voters has preceded this one"
 	ErrSingleReplica    ChangeError = "a one-replica cluster cannot grow in place; back it up and restore it as a larger cluster"
 )
 
@@ -112,6 +116,8 @@ func (n *Node) validateChange(change MembershipChange) ChangeOutcome {
 	switch {
 	case refusal != "":
 		return ChangeOutcome{Error: refusal}
+	case change.ExpectedVoters != "" && change.ExpectedVoters != current.FormatVoters():
+		return ChangeOutcome{Error: ErrVotersChanged}
 	case change.Kind == ChangePromote && !n.isHealthy(change.Member.ID):
 		return ChangeOutcome{Error: ErrLearnerNotReady}
 	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(isWorking):

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -193,6 +195,35 @@ func TestUpdatesToDeadAddressesKeepQuorum(t *testing.T) {
 	requireFailure(t, "leaves no quorum", c.RunQuorate, "member", "update", second.Name, formatDeadAddress(second))
 	requireOutput(t, first.PeerAddress, c.RunQuorate, "member", "update", first.Name, first.PeerAddress)
 	requireOutput(t, formatDeadAddress(second), c.RunQuorate, "member", "update", second.Name, formatDeadAddress(second))
+}
+
+func TestConcurrentUpdatesToDeadAddressesKeepQuorum(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	ctx := newTestContext(t)
+	var successCount atomic.Int32
+	var calls []func()
+	for _, replica := range c.Replicas {
+		client, id := replica.NewClient(), testutil.RequireResult(replica.GetStatus())(t).Header.MemberId
+		testutil.RequireResult(client.MemberList(ctx))(t)
+		// Each check waits for this listener, which never answers, so the checks overlap.
+		listener := testutil.RequireResult(net.Listen("tcp", net.JoinHostPort(replica.Host, fmt.Sprint(cluster.PeerPort+1))))(t)
+		defer listener.Close()
+		calls = append(calls, func() {
+			if _, err := client.MemberUpdate(ctx, id, []string{"http://" + listener.Addr().String()}); err == nil {
+				successCount.Add(1)
+			} else if !strings.Contains(err.Error(), "leaves no quorum") {
+				t.Errorf("the update of %s failed with %v, expected a refusal for the quorum", replica.Name, err)
+			}
+		})
+	}
+	var updates sync.WaitGroup
+	for _, call := range calls {
+		updates.Go(call)
+	}
+	if updates.Wait(); successCount.Load() != 1 {
+		t.Errorf("%d updates succeeded, expected 1", successCount.Load())
+	}
 }
 
 func TestMembershipRefusals(t *testing.T) {

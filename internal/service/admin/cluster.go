@@ -75,12 +75,12 @@ func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeK
 	if member.ID == 0 {
 		return nil, rpctypes.ErrGRPCMemberNotFound
 	}
+	var membership raft.Membership
 	if kind == raft.ChangeUpdate {
-		if err := s.checkAddressUpdate(member); err != nil {
-			return nil, err
-		}
+		membership, err = s.updateAddress(ctx, member)
+	} else {
+		membership, err = s.node.Replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
 	}
-	membership, err := s.node.Replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
 	if refusal, isRefused := errors.AsType[raft.ChangeError](err); isRefused {
 		if etcdErr, hasEquivalent := etcdChangeErrors[refusal]; hasEquivalent {
 			return nil, etcdErr
@@ -90,10 +90,23 @@ func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeK
 	return s.convertMembers(membership), node.ConvertError(err)
 }
 
+// updateAddress commits update only in the membership in which checkAddressUpdate has accepted it.
+func (s *clusterService) updateAddress(ctx context.Context, update raft.Member) (raft.Membership, error) {
+	for {
+		checked := s.node.Replica.GetCommittedMembership()
+		if err := s.checkAddressUpdate(checked, update); err != nil {
+			return nil, err
+		}
+		change := raft.MembershipChange{Kind: raft.ChangeUpdate, Member: update, ExpectedVoters: checked.FormatVoters()}
+		if membership, err := s.node.Replica.ChangeMembership(ctx, change); !errors.Is(err, raft.ErrVotersChanged) {
+			return membership, err
+		}
+	}
+}
+
 // checkAddressUpdate refuses a voter's new address if no majority would answer at its addresses. Open connections hide that until they end.
-// One voter may always be absent, because it moves only after the update. The caller's authorization has passed a read barrier.
-func (s *clusterService) checkAddressUpdate(update raft.Member) error {
-	membership := slices.Clone(s.node.Replica.GetCommittedMembership())
+// One voter may always be absent, because it moves only after the update.
+func (s *clusterService) checkAddressUpdate(membership raft.Membership, update raft.Member) error {
 	index := slices.IndexFunc(membership, func(member raft.Member) bool { return member.ID == update.ID })
 	if s.options.ListUnreachableVoters == nil || index < 0 || membership[index].IsLearner || membership[index].PeerAddress == update.PeerAddress {
 		return nil
