@@ -36,7 +36,7 @@ func newWatchCommand() *cobra.Command {
 	options := &watchOptions{connectionOptions: addConnectionFlags(command)}
 	command.Flags().BoolVar(&options.isPrefix, "prefix", false, "watch every key that starts with KEY")
 	command.Flags().Int64Var(&options.afterRevision, "after-revision", 0, "print the changes later than this revision (default: the current one)")
-	command.Flags().Uint64Var(&options.maxEventCount, "count", 0, "exit after this many changes")
+	command.Flags().Uint64Var(&options.maxEventCount, "count", 0, "exit after this many changes, and the rest of their last revision")
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.afterRevision < 0 {
@@ -61,11 +61,13 @@ func (o *watchOptions) runWatch(command *cobra.Command, store *client.Client, ke
 	}
 	var eventCount uint64
 	return followRange(command, store, query, func(events []*mvccpb.Event) error {
-		for _, event := range events {
+		for index, event := range events {
 			if err := o.printEvent(command.OutOrStdout(), event); err != nil {
 				return err
 			}
-			if eventCount++; eventCount == o.maxEventCount {
+			// The next command continues with --after-revision, which would skip the rest of a transaction.
+			isRevisionComplete := index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision
+			if eventCount++; o.maxEventCount > 0 && eventCount >= o.maxEventCount && isRevisionComplete {
 				return errEventCountReached
 			}
 		}

@@ -36,6 +36,15 @@ func expectExit(t *testing.T, process *cluster.Process, expectedCode int, patter
 	}
 }
 
+func TestWatchCountEndsWithCompleteRevision(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	ctx, client := testutil.NewContext(t), c.NewClient()
+	testutil.RequireResult(client.Txn(ctx).Then(clientv3.OpPut("k/a", "1"), clientv3.OpPut("k/b", "2")).Commit())(t)
+	testutil.RequireResult(client.Put(ctx, "k/c", "3"))(t)
+	expectExit(t, startCommand(t, c, "watch", "--prefix", "k/", "--after-revision", "1", "--count", "1"), 0, "2\tPUT\tk/a\t1\n2\tPUT\tk/b\t2")
+}
+
 func TestKeyCommands(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
