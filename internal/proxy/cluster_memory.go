@@ -47,16 +47,25 @@ func newClusterMemory(options *Options, earlier savedState) *clusterMemory {
 		earlier = savedState{}
 	}
 	earlier.ConfiguredClusterID = cmp.Or(options.ClusterID, earlier.ConfiguredClusterID)
+	earlier.IsAtStandbySite = earlier.IsAtStandbySite && earlier.hasSameStandbySite(options)
+	earlier.StandbyEndpoints = options.StandbyEndpoints
 	// Other endpoints may be rack proxies, which the members would bypass.
 	if !slices.Equal(earlier.Endpoints, options.Endpoints) {
 		earlier.Endpoints = options.Endpoints
 		earlier.MemberAddresses = nil
-		earlier.IsAtStandbySite = false
 	}
-	earlier.IsAtStandbySite = earlier.IsAtStandbySite && len(options.StandbyEndpoints) > 0
 	m := &clusterMemory{logger: options.Logger, changes: rpc.NewWakeSignal()}
 	m.current.Store(&earlier)
 	return m
+}
+
+// hasSameStandbySite is false once the standby site has become that of --endpoints, or both lists name other machines.
+func (s *savedState) hasSameStandbySite(options *Options) bool {
+	isFormerStandby := func(endpoint string) bool { return slices.Contains(s.StandbyEndpoints, endpoint) }
+	if slices.Equal(s.Endpoints, options.Endpoints) {
+		return len(options.StandbyEndpoints) > 0
+	}
+	return slices.ContainsFunc(options.StandbyEndpoints, isFormerStandby) && !slices.ContainsFunc(options.Endpoints, isFormerStandby)
 }
 
 // loadClusterMemory prefers inherited, which is from a running predecessor, to the file of the proxy at address.

@@ -110,3 +110,24 @@ func TestStandbySiteIsSavedUntilEndpointsChange(t *testing.T) {
 		t.Error("after the lists were swapped, the next process starts at --standby-endpoints, expected --endpoints")
 	}
 }
+
+func TestStandbySiteOutlastsChangesOfOtherAddresses(t *testing.T) {
+	saved := savedState{Endpoints: []string{"a:1"}, StandbyEndpoints: []string{"b:1", "b:2"}, IsAtStandbySite: true}
+	for _, test := range []struct {
+		endpoints, standbyEndpoints []string
+		isExpected                  bool
+	}{
+		{[]string{"a:2"}, []string{"b:1", "b:2"}, true},
+		{[]string{"a:1", "a:2"}, []string{"b:2", "b:3"}, true},
+		{[]string{"a:1"}, []string{"b:3"}, true},
+		{[]string{"b:1"}, []string{"b:2"}, false},
+		{[]string{"b:3"}, []string{"c:1"}, false},
+		{[]string{"a:1"}, nil, false},
+	} {
+		var options Options
+		options.Endpoints, options.StandbyEndpoints = test.endpoints, test.standbyEndpoints
+		if isActual := newClusterMemory(&options, saved).current.Load().IsAtStandbySite; isActual != test.isExpected {
+			t.Errorf("%+v: IsAtStandbySite is %v", test, isActual)
+		}
+	}
+}

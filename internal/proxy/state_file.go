@@ -27,8 +27,9 @@ type savedState struct {
 	// MemberAddresses are the members that the proxy has discovered through Endpoints.
 	Endpoints       []string `json:"endpoints"`
 	MemberAddresses []string `json:"member_addresses"`
-	// IsAtStandbySite is that of route.Router.
-	IsAtStandbySite bool `json:"is_at_standby_site"`
+	// IsAtStandbySite is that of route.Router, and refers to StandbyEndpoints.
+	IsAtStandbySite  bool     `json:"is_at_standby_site"`
+	StandbyEndpoints []string `json:"standby_endpoints,omitempty"`
 }
 
 // clusterIDs is the part of savedState that --replace also passes to the successor.

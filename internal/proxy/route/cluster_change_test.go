@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 )
 
@@ -196,6 +197,19 @@ func TestStartingHostFollowsItsLastRackWithoutSavedState(t *testing.T) {
 		if w.runFor(time.Minute); p.ClusterID != scenario.expectedID {
 			t.Errorf("%s: the host has cluster %d, expected %d", name, p.ClusterID, scenario.expectedID)
 		}
+	}
+}
+
+// The frozen rack proxy may lead to the host's cluster, and the other one to a copy of it.
+func TestKnownIssueStartingHostWaitsForFrozenRackBesideNewOne(t *testing.T) {
+	testutil.ExpectFailure(t)
+	w := newWorld(t, 2, 0, "")
+	w.servers[0].status = batchrpc.Status{Tier: batchrpc.ReplicaTier + 1, AncestorIDs: []uint64{1}}
+	w.servers[0].status.Header.ClusterID = 2
+	w.servers[1].status, w.servers[1].isDead = batchrpc.Status{}, true
+	p := w.startRouter(Options{ClusterID: 1})
+	if w.runFor(time.Minute); p.ClusterID != 2 {
+		t.Errorf("the host has cluster %d, expected the restored cluster 2", p.ClusterID)
 	}
 }
 
