@@ -19,6 +19,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
+	"quorate/internal/state/coord"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 )
@@ -89,6 +90,8 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 	isVisited := map[string]bool{}
 	// undecided holds the create revision of each key that may be a contender, until its creation is visited.
 	undecided := map[string]int64{}
+	// guards holds the keys that look like both the guard of their own lock and a contender of its parent.
+	var guards []kv.KeyValue
 	hasLease := func(leaseID int64) bool {
 		return readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(leaseID)))) != nil
 	}
@@ -105,6 +108,9 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
 			}
 			store.Import(latest)
+			if latest.IsContender(kv.GetQueuePrefix(latest.Key)) && bytes.Equal(coord.ParseName(latest.Value), latest.Key) {
+				guards = append(guards, latest)
+			}
 			if fsm.HasContenderName(&latest) && fsm.MayHaveHolder(&latest, hasLease) {
 				undecided[string(latest.Key)] = latest.CreateRevision
 			}
@@ -120,8 +126,19 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store, choice fsm.AmbiguousCh
 	if err == nil {
 		err = resolveAmbiguousKeys(store, slices.Sorted(maps.Keys(undecided)), choice)
 	}
+	for _, guard := range guards {
+		excludeGuard(store, guard)
+	}
 	store.AdvanceRevision(revision)
 	return err
+}
+
+// excludeGuard keeps guard out of the queue of its parent, if its value is the key of a contender with the same lease.
+func excludeGuard(store *mvcc.Store, guard kv.KeyValue) {
+	if holder, _ := store.Begin().Get(guard.Value); holder.Lease == guard.Lease && holder.IsContender(kv.GetQueuePrefix(holder.Key)) {
+		guard.ContenderStatus = kv.ContenderExcluded
+		store.Import(guard)
+	}
 }
 
 // resolveAmbiguousKeys applies choice to the keys whose creation is compacted,
