@@ -16,4 +16,5 @@
 A segment that is lost before the newest base, or damaged after that check, is found only by `archive verify`.
 
 **Not fixed.** If the last segments are lost and `head.json` is replaced by an older copy, the archive equals an earlier state of itself, byte for byte. No reader of the archive alone can tell the two apart, and refusing both would refuse every archive.
+A second record of the end, in another object or an attribute, was considered again and not built. Whatever brings back an older head, such as a replica of the bucket that lags or a restored volume, brings back that record too.
 The restore prints the true time up to which it is complete, and an archiver repairs it while the cluster runs (`TestKnownIssueOlderHeadHidesLostSegments`).

@@ -20,5 +20,6 @@ Above five minutes, and with `--empty`, the command refuses and asks for `--rest
 
 Two restores of one backup get their order from nothing but the clock: they have the same input, and the first one's cluster may be gone. So tokens fall if the second machine's clock is behind the time of the first restore, and only `--revision` helps.
 The file's modification time was considered as a lower bound, but a copy sets it from the same wrong clock, and it precedes the first restore anyway. Likewise, nothing in a backup tells of a later revocation. An archive or a surviving member's directory has it.
+Both were narrowed later: [repeated-restore-tokens.md](repeated-restore-tokens.md), [restore-later-revocations.md](restore-later-revocations.md).
 
 **Tests.** `TestMaxHolderTTLCountsTryLocksAndMovedContenders`, `TestDefaultRestoreDelayCoversHolderTTLOrIsRefused`; e2e: `TestRestoreAsksForDelayThatItCannotChoose`; archive: `TestStandbyContinuesAfterAskingForRestoreDelay`.

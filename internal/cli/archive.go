@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/service/archive"
+	"quorate/internal/service/backup"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/objectstore"
 )
@@ -154,21 +155,27 @@ func newArchiveRestoreCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			var final archive.FinalState
 			if point != (archive.RestorePoint{}) {
-				holders, err := source.FindHolderTTL(command.Context())
-				if err != nil {
-					return nil, fmt.Errorf("find the TTLs of the lock holders at the archive's end: %w", err)
+				if final, err = source.ReadFinalState(command.Context()); err != nil {
+					return nil, fmt.Errorf("find the lock holders' TTLs and the revocations at the archive's end: %w", err)
 				}
-				if holders.Problem != nil {
+				if final.Problem != nil {
 					fmt.Fprintf(command.ErrOrStderr(), "warning: the restore delay may not cover the last lock holders, "+
-						"so stop them first: %v\n", holders.Problem)
+						"so stop them first, and repeat the last revocations: %v\n", final.Problem)
 				}
-				options.laterHolderTTL = holders.MaxTTL
+				options.laterHolderTTL = final.MaxHolderTTL
 			}
 			follower, err := source.LoadState(command.Context(), point)
 			if err != nil {
 				return nil, err
 			}
+			authState, err := follower.Machine.GetAuthState().AddRevocations(final.Auth)
+			if err != nil {
+				return nil, err
+			}
+			follower.Machine.ReplaceAuthState(authState)
+			options.record = backup.ReadRestoreRecord(location.location)
 			printRestorePoint(command.ErrOrStderr(), point, follower)
 			return follower.Machine, nil
 		})

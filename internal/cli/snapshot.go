@@ -147,6 +147,8 @@ const restoreHelp = "Run this on ONE member, with every replica of the old clust
 type restoreOptions struct {
 	// laterHolderTTL is the longest TTL of the lock holders that are known to follow the restored state.
 	laterHolderTTL time.Duration
+	// record is zero unless the source is in a file system.
+	record backup.RestoreRecord
 
 	target   backup.Target
 	cluster  []string
@@ -205,7 +207,7 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 func (o *restoreOptions) writeState(ctx context.Context, machine *fsm.Machine, warnings io.Writer) (*restoreResult, error) {
 	store := machine.GetStore()
 	sourceRevision := store.GetRevision()
-	revision, err := backup.ResolveRevision(sourceRevision, o.revision, time.Now())
+	revision, err := backup.ResolveRevision(sourceRevision, o.revision, time.Now(), o.record)
 	if err != nil {
 		return nil, err
 	}
@@ -221,6 +223,7 @@ func (o *restoreOptions) writeState(ctx context.Context, machine *fsm.Machine, w
 	if err != nil {
 		return nil, err
 	}
+	o.record.SaveRevision(store.GetRevision())
 	return &restoreResult{
 		ClusterID:           formatID(identity.ClusterID),
 		KeyCount:            store.GetSizes().KeyCount,
@@ -292,6 +295,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 				return fsm.New(), nil
 			}
 			_, machine, err := loadState(arguments[0])
+			options.record = backup.ReadRestoreRecord(arguments[0])
 			return machine, err
 		})
 	}

@@ -41,7 +41,8 @@ func newSnapshotExportCommand() *cobra.Command {
 			return fmt.Errorf("the backup has %d revoked certificates, which etcd would accept again: give etcd "+
 				"another client CA or a --client-crl-file with them, and pass --drop-revocations", revokedCount)
 		}
-		if revision, err = backup.ResolveRevision(machine.GetStore().GetRevision(), revision, time.Now()); err != nil {
+		record := backup.ReadRestoreRecord(arguments[0])
+		if revision, err = backup.ResolveRevision(machine.GetStore().GetRevision(), revision, time.Now(), record); err != nil {
 			return err
 		}
 		delay := backup.GetSafeRestoreDelay(machine)
@@ -52,6 +53,7 @@ func newSnapshotExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		record.SaveRevision(revision)
 		fmt.Fprintf(command.OutOrStdout(), "wrote %d keys to %s; etcd continues at revision %d\n",
 			machine.GetStore().GetSizes().KeyCount, arguments[1], revision)
 		if !*keepsLocks {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -60,7 +61,7 @@ func runStandby(ctx context.Context, location, memberName string, config server.
 	if err != nil {
 		return fmt.Errorf("--standby-of: %w", err)
 	}
-	formerStore, err := serveUntilPromoted(ctx, store, seeds, config)
+	formerStore, err := serveUntilPromoted(ctx, location, store, seeds, config)
 	if err == nil && formerStore.Value() != nil {
 		// The replica loads its own copy.
 		memory.WaitUntilCollected(ctx, formerStore)
@@ -69,7 +70,7 @@ func runStandby(ctx context.Context, location, memberName string, config server.
 }
 
 func serveUntilPromoted(
-	ctx context.Context, store objectstore.Store, seeds raft.Membership, config server.Config,
+	ctx context.Context, location string, store objectstore.Store, seeds raft.Membership, config server.Config,
 ) (formerStore weak.Pointer[mvcc.Store], err error) {
 	s := &standbyServer{
 		standby:    archive.NewStandby(store, config.Logger),
@@ -77,6 +78,7 @@ func serveUntilPromoted(
 		logger:     config.Logger,
 		promotions: make(chan pendingPromotion),
 	}
+	s.standby.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, memory.ReadLimitBytes())
 	requestListener, releaseDirectory, err := listenInEmptyDirectory(config.DataDirectory)
 	if requestListener == nil {
 		if err == nil {
@@ -101,6 +103,7 @@ func serveUntilPromoted(
 			return formerStore, nil
 		}
 		options := restoreOptions{target: s.target, revision: promotion.Revision, restoreDelay: promotion.RestoreDelay}
+		options.record = backup.ReadRestoreRecord(location)
 		machine, err := s.preparePromotion(ctx, promotion, &options)
 		if err != nil {
 			s.logger.Warn("refused a promotion", "reason", err)
@@ -221,7 +224,7 @@ func (s *standbyServer) preparePromotion(
 	if _, err := options.chooseLockPolicy(machine); err != nil {
 		return nil, err
 	}
-	revision, err := backup.ResolveRevision(machine.GetStore().GetRevision(), options.revision, time.Now())
+	revision, err := backup.ResolveRevision(machine.GetStore().GetRevision(), options.revision, time.Now(), options.record)
 	if err != nil {
 		return nil, err
 	}

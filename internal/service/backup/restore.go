@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -62,10 +63,11 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 
 // ResolveRevision returns the first revision for the value of --revision, which is 0 if it is not given.
 // A watcher of the former cluster may resume at requestedRevision, and is told of a compaction only if the first revision is higher.
-func ResolveRevision(savedRevision, requestedRevision int64, now time.Time) (int64, error) {
+func ResolveRevision(savedRevision, requestedRevision int64, now time.Time, record RestoreRecord) (int64, error) {
 	switch {
 	case requestedRevision == 0:
-		return ChooseRevision(savedRevision, now)
+		revision, err := ChooseRevision(savedRevision, now)
+		return revision, cmp.Or(err, record.checkRevision(revision))
 	case requestedRevision > savedRevision && requestedRevision < maxRevision:
 		return requestedRevision + 1, nil
 	}

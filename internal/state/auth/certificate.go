@@ -79,3 +79,17 @@ func (c *Certificate) CheckValidity(isRevoked bool, unixSeconds int64) error {
 	}
 	return nil
 }
+
+// AddRevocations returns s with the revocations of later, which may be nil.
+func (s *State) AddRevocations(later *State) (_ *State, err error) {
+	if later == nil {
+		return s, nil
+	}
+	for _, fingerprint := range later.Revocations.ListNames() {
+		change := Change{Operation: RevokeCertificate, Fingerprint: fingerprint, User: later.Revocations.Find(fingerprint).Name}
+		if s, err = s.ApplyChange(change); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}

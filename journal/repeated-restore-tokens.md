@@ -1,0 +1,24 @@
+# A second restore repeated fencing tokens
+
+**Found by** reading [the rule for the first revision](restore-delay-overlap.md).
+
+**Symptom.** A source was restored twice. If the second clock was behind the time of the first restore, or the first had a fast clock or a high `--revision`, the second cluster started at lower tokens without a word.
+
+**Cause.** Only the clock ordered the two.
+
+**Fix.** A restore, a promotion and an export record their revision in an extended attribute of the backup, data directory or directory archive. A later one refuses a revision from the clock that is not above it. `--revision` still decides.
+It cannot choose one itself, because it does not know how many revisions the earlier cluster has issued.
+
+| Place of the record | Verdict |
+|---|---|
+| An extended attribute of the source | Chosen. It moves with a rename, and no listing, checksum or earlier release sees it |
+| A file beside the backup, or an object in the archive | Rejected: scripts that rotate backups would count it, and a restore needs only read access to a bucket |
+| The witness directory | Rejected: clocks go wrong at the reboot that empties it |
+| The clocks of the other members | Rejected: they join after the revision is chosen, and wall time decides nothing in a cluster |
+
+**What remains.** A copy without attributes, another backup of the same cluster, a read-only source and a bucket have no record. The second restore then has the input that a first one would have at that reading of the clock, so no rule can refuse only one of them
+(`TestKnownIssueSecondRestoreWithEarlierClockRepeatsTokens`). A clock that is only just above the record also passes, although the earlier cluster may have issued more.
+
+**Cost.** After a drill with a `--revision` above the clock, each restore of that source needs the flag.
+
+**Test.** archive: `TestRestoreRefusesRevisionBelowEarlierOneOfItsSource`.
