@@ -228,6 +228,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [promotion-retries](promotion-retries.md) | A promotion flooded the log while a voter's disk was stalled |
 | [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
 | [remaining-ttl-after-election](remaining-ttl-after-election.md) | In lease mode, the remaining TTL rose after an election |
+| [retired-founders](retired-founders.md) | Retired founders that returned empty together formed a second cluster |
 | [retired-machines-form-cluster](retired-machines-form-cluster.md) | An erased member joined a cluster that retired machines of release 0.5 had formed |
 | [reused-seed](reused-seed.md) | An erased replica could not rejoin once no seed was a member |
 | [second-cluster](second-cluster.md) | Empty replicas formed a second cluster beside the real one |
@@ -299,6 +300,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [observe-after-compaction](observe-after-compaction.md) | `Observe` failed at a failover after a compaction |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
 | [oversized-result](oversized-result.md) | One large result stopped every worker of its queue |
+| [previous-observer](previous-observer.md) | Observers of release 0.4 report a waiting candidate as the leader |
 | [proxies-with-one-name](proxies-with-one-name.md) | A failover failed a write after another proxy of the machine had started |
 | [read-after-group-grant](read-after-group-grant.md) | A range preceded the grant that a timed-out put caused |
 | [rebound-lease](rebound-lease.md) | `BindLease` had no effect on a lease whose ID was granted again |
@@ -318,6 +320,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [verify-first-auth-hash](verify-first-auth-hash.md) | With auth, `archive verify` skipped the first hash of each auth version |
 | [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
 | [waiters-before-auth](waiters-before-auth.md) | After `auth enable`, a failover left an election without a leader |
+| [watch-count-transaction](watch-count-transaction.md) | `quorate watch --count` stopped inside a transaction |
 | [withdrawal-of-shared-key](withdrawal-of-shared-key.md) | A withdrawal deleted a key that another call of the lease used |
 | [wrong-lock-responses](wrong-lock-responses.md) | Three wrong responses of lock calls |
 
@@ -502,6 +505,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [archive-lost-states](archive-lost-states.md) | The archive lost states after ordinary faults |
 | [archive-forked-log](archive-forked-log.md) | A lost segment forked the log of two archivers |
 | [archive-damaged-objects](archive-damaged-objects.md) | A damaged object left the lag metric at one second |
+| [imported-guard](imported-guard.md) | An imported guard blocked the lock of its parent |
+| [repeated-restore-tokens](repeated-restore-tokens.md) | A second restore repeated fencing tokens |
 | [restore-later-holder](restore-later-holder.md) | A restore to a time granted a lock while a later holder ran |
 | [archive-progress-timeouts](archive-progress-timeouts.md) | The archiver and the standby hung, and a full store was never freed |
 | [archive-time-bounds](archive-time-bounds.md) | Restores to a time, and promotions, lacked writes that they reported |
@@ -530,12 +535,14 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [replace-beside-spare](replace-beside-spare.md) | A spare and `member replace` both replaced one voter |
 | [restore-delay-overlap](restore-delay-overlap.md) | The restore delay ended before a holder's TTL |
 | [restore-deletes-data](restore-deletes-data.md) | A restore deleted data that counted as contenders |
+| [restore-later-revocations](restore-later-revocations.md) | A restore to an earlier time accepted revoked certificates again |
 | [restore-memory](restore-memory.md) | A restore held all leased data twice |
 | [restore-revision](restore-revision.md) | A second restore lowered the revision |
 | [restore-to-submission](restore-to-submission.md) | A restore to a revision turned an unclaimed item into a dead letter |
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
 | [restored-member-list](restored-member-list.md) | A restore left etcd's Go clients without an endpoint |
 | [standby-other-file](standby-other-file.md) | A stray file turned the standby's site into an empty cluster |
+| [standby-two-states](standby-two-states.md) | A standby that loaded a newer base held two states |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
