@@ -42,7 +42,8 @@ func TestOnlyCommandsWithoutEpochAreConfirmed(t *testing.T) {
 			if len(order.positions) != 2 {
 				t.Errorf("%s has passed an unconfirmed write", m.path)
 			}
-			hasEpoch := epochField != nil && byte(epochField.Number()) == fieldNumber
+			hasEpoch := epochField != nil && byte(epochField.Number()) == fieldNumber &&
+				m.path != coordinationpb.Coordination_Proclaim_FullMethodName
 			if client.wasAsked == (hasEpoch || m.isRepeatable) {
 				t.Errorf("%s with field %d has wasAsked %t", m.path, fieldNumber, client.wasAsked)
 			}
