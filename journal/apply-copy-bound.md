@@ -17,7 +17,7 @@ Apply meters every put (`fsm/memory_bound.go`), so no command needs an estimate.
 
 At every version, a large job or description in a response is encoded outside apply, and admission charges a group's value once per name. At version 5 nothing may change in apply, so admission charges each command for the largest value of its lock or queue (`fsm/copy_estimate.go`). Those sizes are upper bounds in a hashed array, so that only commands beside large values wait for the tables. The first build charged every revocation for the largest value that any name had ever had, and a tester saw an idle cluster refuse 173 of 300 revocations of empty leases. A revocation now pays for its lease's names, and a queue only for its present items (`TestAdmissionChargesNoCopyOfAnotherQueueOrOfAFormerItem`).
 
-A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. docs/operations.md has the recovery: one start with more memory. Its first trial failed, because the replicas saved the 2.5 GiB of history in a snapshot before the compaction arrived, and died again on loading that. A snapshot now waits while the history alone exceeds the memory (`replica/history_excess.go`).
+A log that 0.5 has committed cannot replay within the limit: the compaction revision is hashed and decides later entries, so no replica may compact earlier than the log says. `TestKnownIssueReplayOfBurstOfVersion5ExceedsMemory` shows it. Equal values could share their memory, but the jobs of one item differ by their attempt and owner. docs/operations.md has the recovery: one start with more memory. Its first trial failed, because the replicas saved the 2.5 GiB of history in a snapshot before the compaction arrived, and died again on loading that. A snapshot now waits while the history alone exceeds the memory (`replica/history_excess.go`).
 
 A tester (a model) that wrote none of the code found that delayed grants made a `Claim` with `only_if_free` report no job beside 140 unclaimed items, because a new worker never passes a waiting one. It now gets `too many requests` while its queue has a ready item (`TestClaimOnlyIfFreeIsRepeatedWhileGrantsAreDelayed`). Comparing the numbers of items and workers would not do, because waiting workers can be dead.
 

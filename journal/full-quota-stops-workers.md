@@ -18,6 +18,8 @@
 
 **Open.** Claims' copies can take a prefix to about twice its quota (`TestKnownIssueClaimsExceedTheQuotaOfTheirPrefix`). Reserving each copy, as `--quota` does, would refuse the item of 60% above. Granting only while the copy fits would let one long job stop all other workers, and many queues of one item would still double. Not counting the copies would only hide them. A fix needs jobs that refer to their item, which the workers of 0.5 cannot read.
 
+[A prototype](experiments/prefix-reservation.patch) reserved the copies at `Submit`. It passed that test, and failed `TestWriteThatFreesMoreThanItAddsFitsAFullPrefix` at its submission: the claim of an item of 60% takes 120%, so while a copy exists and counts, no rule passes both. For a prefix with only queues, a reservation also equals half the quota without one, which an operator can set.
+
 **Cost.** The data can exceed `--quota` by the reserve, and by one more each for leases and claims. At a full quota, a write is decoded twice and reads up to 1,024 keys of its deletes.
 
 **Tests.** `TestNewWorkersEmptyAQueueThatHasFilledTheDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullDatabase`, `TestWriteThatFreesMoreThanItAddsFitsAFullPrefix` and `TestDeadLettersStayWithinTheQuotasOfTheirPrefixes`.

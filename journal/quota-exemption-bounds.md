@@ -26,7 +26,7 @@ Release 0.5 filled a quota of 64 MiB on three replicas with 256 items. After the
 
 **Rejected.** A check of each transaction in apply would not protect an unfinalized cluster. A ceiling that follows the lowest size seen would rise with every restart. A fixed limit on waiting workers would let the idle workers of other queues keep a full one from being emptied.
 
-**What remains.** Each replica charges only its own commands, so each can add its 8 MiB once. Before version 6, replicas that race for one item can each add a waiting worker, and a reset of a barrier can be followed by one arrival from each.
+**What remains.** Each replica charges only its own commands, so each can add its 8 MiB once. Before version 6, replicas that race for one item can each add a waiting worker, and a reset of a barrier can be followed by one arrival from each. On three replicas, 20 queues of one item got 40 waiting workers (`TestKnownIssueRacingClaimsExceedReserveBeforeFinalization`), and at version 6 that test passed. Two fixes for version 5 were rejected by reasoning. Admitting such claims only on the leader would stop the direct workers of the other replicas. Proposing them with `only_if_free` stores an outcome without a worker, which a replica of 0.5 would return to a repeated call that expects one.
 
 **Cost.** Above the ceiling, a shrinking put or a move without a compare is refused, as in 0.5. Below the quota, a change of a queue's table computes two more minimums; that was not measured.
 

@@ -12,7 +12,7 @@
 
 | Rejected | Reason |
 |---|---|
-| A small header revision for all | By its source, grpc-proxy then merges later watches into the ended one |
+| A small header revision for all | grpc-proxy then merges later watches into the ended one. With the revision 0, the known issue passed, and `TestWatchBehindGRPCProxyDoesNotJoinEndedWatch` had not ended after 100 s |
 | Ask the client: etcd's library cancels a response with an unknown watch ID | The stubs would get a response for a watch that they never made, and a slow grpc-proxy would count as stubs |
 
 **Cost.** A later grpc-proxy without a compressor would lose the workaround. The tests with the real program would show that when the pinned version changes.

@@ -20,6 +20,6 @@ With that, four of seventeen kinds of state still peaked at 928 to 944 MiB again
 
 A quota holds fewer locks: about 800 bytes each instead of 94, which is what they took. An item with a short ID counts about a fifth more. A cluster with many locks can be over its quota after the upgrade.
 
-**A regression.** A tester (a model) that wrote none of the code then deleted 4.4 million keys. The empty store counted 133 of 303 MiB, and 230 with ended leases, until a restart. Those slots were really held, so not counting them would have broken the formula again. Maintenance now releases them. The key table drops each chunk of 1,024 free IDs whenever the used IDs have fallen to a quarter, and the lease table is rebuilt once at most an eighth of its slots is used. Both are one step of apply, in proportion to the free slots: for 4.4 million keys the longest took 27 ms on a busy machine. Keys cannot get new IDs, so scattered survivors keep their chunks, and those still count. Reloading the whole state would release them too, but stop apply for as long as a start takes.
+**A regression.** A tester (a model) that wrote none of the code then deleted 4.4 million keys. The empty store counted 133 of 303 MiB, and 230 with ended leases, until a restart. Those slots were really held, so not counting them would have broken the formula again. Maintenance now releases them. The key table drops each chunk of 1,024 free IDs whenever the used IDs have fallen to a quarter, and the lease table is rebuilt once at most an eighth of its slots is used. Both are one step of apply, in proportion to the free slots: for 4.4 million keys the longest took 27 ms on a busy machine. Keys cannot get new IDs, so scattered survivors keep their chunks, and those still count: 12 MB for 2,931 survivors of 1.5 million keys (`TestKnownIssueScatteredDeletionsCountTowardQuota`). Smaller chunks would only change the density at which that happens. Reloading the whole state would release them too, but stop apply for as long as a start takes.
 
 **Tests.** `TestDeletedKeysAndLeasesLeaveTheQuota`, `TestMassDeletionReleasesTheKeyTable`, `TestShrinkKeepsEveryLease`, `TestQuotaBoundsHeapOfEachKindOfState`, `TestShrunkQueuesReleaseTheirMemory`, `TestEndedLeasesCountUntilTheirSlotsAreReused`, `TestDataBytesIncludeEveryTable`, and on processes `TestFullReplicasStayWithinFormula`.

@@ -292,3 +292,29 @@ func TestDeletedKeysAndLeasesLeaveTheQuota(t *testing.T) {
 		t.Errorf("the store counts %d bytes, expected only those of one key", remainingBytes)
 	}
 }
+
+// Each chunk of the key table keeps a few keys.
+func TestKnownIssueScatteredDeletionsCountTowardQuota(t *testing.T) {
+	testutil.ExpectFailure(t)
+	const keyCount, retentionInterval, maxBytesPerKey = 1_500_000, 512, 200
+	writer := newMachineWriter(t)
+	emptyBytes := writer.GetDataBytes()
+	for index := range keyCount {
+		key := fmt.Append(nil, "deleted/", index)
+		if index%retentionInterval == 0 {
+			key = fmt.Append(nil, "retained/", index)
+		}
+		testutil.RequireNoError(t, writer.sendRequest(command.KindPut, &pb.PutRequest{Key: key}))
+	}
+	deletion := &pb.DeleteRangeRequest{Key: []byte("deleted/"), RangeEnd: []byte("deleted0")}
+	testutil.RequireNoError(t, writer.sendRequest(command.KindDelete, deletion))
+	testutil.RequireNoError(t, writer.sendRequest(command.KindPut, &pb.PutRequest{Key: []byte("last")}))
+	store := writer.GetStore()
+	testutil.RequireNoError(t, store.Compact(store.GetRevision()))
+	for writer.ReclaimMemory() {
+	}
+	retainedCount := store.GetSizes().KeyCount
+	if remainingBytes := writer.GetDataBytes() - emptyBytes; remainingBytes > maxBytesPerKey*retainedCount {
+		t.Errorf("%d keys count %d bytes, expected at most %d each", retainedCount, remainingBytes, maxBytesPerKey)
+	}
+}

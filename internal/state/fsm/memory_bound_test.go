@@ -401,3 +401,19 @@ func TestClaimOnlyIfFreeIsRepeatedWhileGrantsAreDelayed(t *testing.T) {
 	response := decodeResponse[coordinationpb.ClaimResponse](t, m.applyRequest(request))
 	requireEqual(t, "the attempt of the last item", response.Job.GetAttempt(), 1)
 }
+
+// Apply may not compact at that version, so only a store that shares or spills the copies could pass.
+func TestKnownIssueReplayOfBurstOfVersion5ExceedsMemory(t *testing.T) {
+	testutil.ExpectFailure(t)
+	m := newBurstMachine(t, VersionCoordination, burstLimits)
+	buildCommand := copyBursts["Release"](m)
+	for index := range burstLength {
+		m.Apply(buildCommand(index), nil)
+		m.ReclaimMemory()
+	}
+	const maxBytes = burstLength * largeValueBytes / 2
+	if allocatedBytes := m.store.GetSizes().AllocatedBytes; allocatedBytes > maxBytes {
+		t.Errorf("the store has allocated %d bytes for one item of %d, expected at most %d",
+			allocatedBytes, largeValueBytes, maxBytes)
+	}
+}
