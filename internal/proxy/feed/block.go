@@ -83,7 +83,13 @@ func (b *block) checkDecoding(reader *wire.EventReader) {
 func (b *block) buildSummary(pageBytes int) {
 	reader, s := wire.NewEventReader(b.events), &b.summary
 	s.page = watch.Page{Events: b.events, ByteCount: len(b.events), Next: kv.Position{Revision: b.lastRevision + 1}}
-	for event := &reader.Event; reader.Next(); s.page.EventCount++ {
+	isShared := len(b.events) >= pageBytes/minSharedBlockDivisor
+	var previousRevision int64
+	for event, offset := &reader.Event, 0; reader.Next(); s.page.EventCount++ {
+		if isShared && event.ModRevision != previousRevision {
+			s.page.MarkRevisionStart(event.ModRevision, offset, s.page.EventCount, pageBytes)
+		}
+		previousRevision, offset = event.ModRevision, reader.GetOffset()
 		if s.page.EventCount == 0 || bytes.Compare(event.Key, s.minKey) < 0 {
 			s.minKey = event.Key
 		}
@@ -93,18 +99,15 @@ func (b *block) buildSummary(pageBytes int) {
 		s.firstRevision = cmp.Or(s.firstRevision, event.ModRevision)
 		s.hasPut, s.hasDelete, s.hasPrevious = s.hasPut || !event.IsDelete, s.hasDelete || event.IsDelete, s.hasPrevious || event.Previous.Version != 0
 	}
-	if len(b.events) >= pageBytes/minSharedBlockDivisor {
-		s.page.BuildCheckpoints(pageBytes)
-	}
 	b.checkDecoding(&reader)
 }
 
-// compareEvents reports whether selector receives, from fromRevision on, all of b.events as they are, or none for their types.
-func (b *block) compareEvents(selector *watch.Selector, fromRevision int64, pageBytes int) (receivesAll, receivesNone bool) {
+// compareEvents reports whether selector receives all of b.events as they are, or none for their types.
+func (b *block) compareEvents(selector *watch.Selector, pageBytes int) (receivesAll, receivesNone bool) {
 	b.summaryOnce.Do(func() { b.buildSummary(pageBytes) })
 	s := &b.summary
 	isAltered := (s.hasPut && selector.ExcludesPut) || (s.hasDelete && selector.ExcludesDelete) || (s.hasPrevious && !selector.HasPrevious)
-	receivesAll = !isAltered && s.firstRevision >= fromRevision && selector.ContainsKey(s.minKey) && selector.ContainsKey(s.maxKey)
+	receivesAll = !isAltered && selector.ContainsKey(s.minKey) && selector.ContainsKey(s.maxKey)
 	return receivesAll, (!s.hasPut || selector.ExcludesPut) && (!s.hasDelete || selector.ExcludesDelete)
 }
 

@@ -235,12 +235,16 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 		if query.End == "" && r.searchSingleKey(b, &query.Selector, keyHash, toRevision) {
 			page.Cost++
 		} else if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
-			receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision, pageBytes)
+			receivesAll, receivesNone := b.compareEvents(&query.Selector, pageBytes)
 			receivesAll = receivesAll && b.lastRevision <= toRevision
+			isShared, startsInBlock := page.EventCount == 0 && len(b.events) >= minSharedBytes, page.Next.Revision > b.summary.firstRevision
 			switch page.Cost += blockSearchCost; {
-			case receivesAll && page.EventCount == 0 && len(b.events) >= minSharedBytes:
+			case receivesAll && isShared && startsInBlock:
+				// A cursor stops wherever the window of its stream ends.
+				return b.summary.page.GetSuffix(page.Next.Revision)
+			case receivesAll && isShared:
 				return &b.summary.page
-			case receivesAll:
+			case receivesAll && !startsInBlock:
 				page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+b.summary.page.EventCount
 			case !receivesNone:
 				// A watcher that finds events in every block needs no group's keys.

@@ -101,6 +101,19 @@ func TestWatchersWithSmallWindowsSharePagesOfLog(t *testing.T) {
 	}
 }
 
+func TestCursorInsideLargeBlockReadsItsEventsWithoutCopy(t *testing.T) {
+	const eventsPerBlock = 1000
+	reader, events := openTestLog(3, eventsPerBlock, 1)
+	blockEvents := reader.client.log.blocks[1].events
+	for revision := int64(eventsPerBlock + 1); revision <= 2*eventsPerBlock; revision++ {
+		page := readBulkPage(reader, allKeys, revision, int64(len(events)))
+		expectedCount := int(2*eventsPerBlock + 1 - revision)
+		if page.EventCount != expectedCount || &page.Events[len(page.Events)-1] != &blockEvents[len(blockEvents)-1] {
+			t.Fatalf("the page from revision %d has %d events, expected the last %d of the block's own bytes", revision, page.EventCount, expectedCount)
+		}
+	}
+}
+
 // BenchmarkLaggingPage reads one key's events from a log of three seconds.
 func BenchmarkLaggingPage(b *testing.B) {
 	const blockCount, keyCount = 300, 8000

@@ -304,7 +304,7 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 		}
 		prefix := page.findPrefix(toRevision, responseBytes)
 		if !page.IsTransient && prefix.byteCount < len(page.Events) && prefix.next.Revision <= toRevision {
-			r.page = page.getSuffix(prefix.next.Revision)
+			r.page = page.GetSuffix(prefix.next.Revision)
 		}
 		if prefix.byteCount > maxBytes {
 			started := r.startTransfer(query.From, prefix)

@@ -42,7 +42,7 @@ type Page struct {
 
 	// checkpoints lists some prefixes that end between two revisions, in ascending order.
 	checkpoints []eventPrefix
-	// parent is set in a result of getSuffix, whose Events keep all those of parent in memory.
+	// parent is set in a result of GetSuffix, whose Events keep all those of parent in memory.
 	parent *Page
 }
 
@@ -54,8 +54,8 @@ func (p *Page) getAllocation() *Page {
 	return p
 }
 
-// getSuffix returns the events of p from revision on, without a copy. p must be immutable and have whole revisions, including that one.
-func (p *Page) getSuffix(revision int64) *Page {
+// GetSuffix returns the events of p from revision on, without a copy. p must be immutable and have whole revisions, including that one.
+func (p *Page) GetSuffix(revision int64) *Page {
 	skipped := p.findPrefix(revision-1, math.MaxInt)
 	events := p.Events[skipped.byteCount:]
 	return &Page{Events: events, ByteCount: len(events), EventCount: p.EventCount - skipped.eventCount, Next: p.Next, parent: p.getAllocation()}
@@ -66,6 +66,12 @@ func (p *Page) addCheckpoint(prefix eventPrefix, pageBytes int) {
 	if prefix.byteCount > (len(p.checkpoints)+1)*pageBytes/checkpointsPerPage {
 		p.checkpoints = append(p.checkpoints, prefix)
 	}
+}
+
+// MarkRevisionStart replaces BuildCheckpoints for a caller that decodes p anyway. It reports, in ascending order, that
+// the first event of revision follows eventCount others of byteCount bytes.
+func (p *Page) MarkRevisionStart(revision int64, byteCount, eventCount, pageBytes int) {
+	p.addCheckpoint(eventPrefix{byteCount, eventCount, kv.Position{Revision: revision}}, pageBytes)
 }
 
 // BuildCheckpoints decodes p before it is shared, so that the watchers that take parts of it need not. pageBytes is Limits.PageBytes.

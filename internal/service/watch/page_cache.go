@@ -56,7 +56,7 @@ func (c *PageCache) FindSuffix(query PageQuery) *Page {
 	case page == nil || query.From.Revision == revision:
 		return page
 	case revision < page.Next.Revision:
-		return page.getSuffix(revision)
+		return page.GetSuffix(revision)
 	}
 	return nil
 }

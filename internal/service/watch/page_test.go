@@ -25,7 +25,7 @@ func TestPrefixFromCheckpointsEqualsDecodedPrefix(t *testing.T) {
 	for range 2000 {
 		fromRevision, maxBytes := 1+random.Int64N(lastRevision), random.IntN(1<<random.IntN(18))
 		toRevision := fromRevision + random.Int64N(lastRevision)
-		suffix, referenceSuffix := page.getSuffix(1+fromRevision/2).getSuffix(fromRevision), reference.getSuffix(fromRevision)
+		suffix, referenceSuffix := page.GetSuffix(1+fromRevision/2).GetSuffix(fromRevision), reference.GetSuffix(fromRevision)
 		actual, longest := suffix.findPrefix(toRevision, maxBytes), referenceSuffix.findPrefix(toRevision, maxBytes)
 		expected := referenceSuffix.findPrefix(actual.next.Revision-1, math.MaxInt)
 		if actual != expected || actual.next.Revision > longest.next.Revision || (actual != longest && actual.byteCount <= maxBytes/2) {
