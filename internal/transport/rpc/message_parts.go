@@ -133,8 +133,12 @@ func (s *stream) SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[
 	if s.isSendClosed {
 		return
 	}
-	s.sendHeadersLocked()
-	if prefix, partBytes := EncodePartPrefix(parts, followingBytes); s.isInsideMessage {
+	prefix, partBytes := EncodePartPrefix(parts, followingBytes)
+	if s.canWritePartVectoredLocked(partBytes) {
+		s.writeVectoredPartLocked(flushQueue, parts, followingBytes)
+		return
+	}
+	if s.sendHeadersLocked(); s.isInsideMessage {
 		s.appendPartsLocked(nil, parts, partBytes)
 	} else {
 		s.appendPartsLocked(prefix[:], parts, partBytes)

@@ -7,6 +7,7 @@ import (
 	h2 "golang.org/x/net/http2"
 
 	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 // minVectoredBytes is the size from which a response saves more by avoiding
@@ -23,8 +24,11 @@ const (
 // vectoredWrite lists the buffers of one system call. Several shorter calls would delay the loops
 // on the same core less, but make TCP BBR stall the connection (journal/single-operations.md).
 type vectoredWrite struct {
-	buffers [][]byte
-	prefix  [messageHeaderBytes]byte
+	buffers         [][]byte
+	precedingOutput reactor.ByteQueue
+	// payloadBytes is the sum of the lengths in frameHeaders.
+	payloadBytes int
+	prefix       [messageHeaderBytes]byte
 	// frameHeaders suffices for a message of maxDirectOutputBytes.
 	frameHeaders [maxDirectOutputBytes/http2.DefaultMaxFrameBytes + 1][http2.FrameHeaderBytes]byte
 }
@@ -44,31 +48,66 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 // writeVectoredResponseLocked writes the queued output, the message and the trailers with at most one system call,
 // and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
 func (s *stream) writeVectoredResponseLocked(flushQueue *FlushQueue, parts [][]byte) {
+	c, write := s.connection, s.startVectoredWriteLocked(flushQueue, parts, 0)
+	c.finishStreamLocked(flushQueue, s, nil)
+	c.finishVectoredWriteLocked(flushQueue, write)
+}
+
+// canWritePartVectoredLocked is canWriteVectoredLocked for SendPart. It applies to a proxy's workers, who all get the
+// same bytes. Over TCP, the writes of one round belong to the flush, which paces them.
+func (s *stream) canWritePartVectoredLocked(partBytes int) bool {
+	c := s.connection
+	return s.canWriteVectoredLocked(partBytes) && s.pending.GetLength() == 0 && c.remoteHost == "" && !c.socket.IsEncrypted()
+}
+
+// writeVectoredPartLocked is writeVectoredResponseLocked for the arguments of SendPart.
+func (s *stream) writeVectoredPartLocked(flushQueue *FlushQueue, parts [][]byte, followingBytes int) {
+	c, write := s.connection, s.startVectoredWriteLocked(flushQueue, parts, followingBytes)
+	s.isInsideMessage = followingBytes > 0
+	s.sendWindowBytes -= write.payloadBytes
+	s.countPartShareLocked(write.payloadBytes)
+	c.progressBytes += write.payloadBytes
+	c.unsentPartBytes += write.payloadBytes + len(write.buffers)*http2.FrameHeaderBytes
+	c.finishVectoredWriteLocked(flushQueue, write)
+}
+
+// startVectoredWriteLocked lists the queued output and the frames of parts. finishVectoredWriteLocked must follow.
+func (s *stream) startVectoredWriteLocked(flushQueue *FlushQueue, parts [][]byte, followingBytes int) *vectoredWrite {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
 	s.sendHeadersLocked()
-	precedingOutput := c.takeOutputLocked()
-	write.addBuffer(precedingOutput.GetBytes())
-	messageBytes := write.addMessage(s.id, parts, c.output.MaxFrameBytes)
-	c.sendWindowBytes -= messageBytes
-	c.bytesSinceProbeAck += messageBytes
-	s.countBytesLocked(messageBytes)
-	flushQueue.RecordBulkWrite(messageBytes)
-	c.finishStreamLocked(flushQueue, s, nil)
+	write.precedingOutput = c.takeOutputLocked()
+	write.addBuffer(write.precedingOutput.GetBytes())
+	write.prefix, write.payloadBytes = EncodePartPrefix(parts, followingBytes)
+	prefix := write.prefix[:]
+	if s.isInsideMessage {
+		prefix = nil
+	}
+	write.payloadBytes += len(prefix)
+	write.addFrames(s.id, prefix, parts, c.output.MaxFrameBytes)
+	c.sendWindowBytes -= write.payloadBytes
+	c.bytesSinceProbeAck += write.payloadBytes
+	s.countBytesLocked(write.payloadBytes)
+	flushQueue.RecordBulkWrite(write.payloadBytes)
+	return write
+}
+
+// finishVectoredWriteLocked adds the output that was queued since the start of write, and releases write.
+func (c *connection) finishVectoredWriteLocked(flushQueue *FlushQueue, write *vectoredWrite) {
 	c.piggybackProbeAckLocked()
 	trailingOutput := c.output.TakeBytes()
 	write.addBuffer(trailingOutput.GetBytes())
-	c.isWriting, c.unsentBytes = true, c.unsentBytes+messageBytes
+	c.isWriting, c.unsentBytes = true, c.unsentBytes+write.payloadBytes
 	c.mutex.Unlock()
 
-	isSocketFull, err := c.writeBuffers(write.buffers, messageBytes < maxCoalescedResponseBytes)
+	isSocketFull, err := c.writeBuffers(write.buffers, write.payloadBytes < maxCoalescedResponseBytes)
 	clear(write.buffers)
 	write.buffers = write.buffers[:0]
+	write.precedingOutput.ClearBytes()
 	vectoredWritePool.Put(write)
-	precedingOutput.ClearBytes()
 	trailingOutput.ClearBytes()
 
 	c.mutex.Lock()
-	c.isWriting, c.isWriteBlocked, c.unsentBytes = false, isSocketFull, c.unsent.GetLength()
+	c.isWriting, c.isWriteBlocked, c.isSocketFull, c.unsentBytes = false, isSocketFull, isSocketFull, c.unsent.GetLength()
 	if err != nil {
 		c.requestCloseLocked(err)
 	}
@@ -103,13 +142,10 @@ func (w *vectoredWrite) addBuffer(buffer []byte) {
 	}
 }
 
-// addMessage adds the DATA frames of a message, and returns their total payload size.
-func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameBytes int) (messageBytes int) {
-	w.prefix, messageBytes = encodeMessagePrefix(parts)
-	messageBytes += messageHeaderBytes
-	part := w.prefix[:]
-	for frameIndex := 0; frameIndex*maxFrameBytes < messageBytes; frameIndex++ {
-		header, missingBytes := w.frameHeaders[frameIndex][:], min(maxFrameBytes, messageBytes-frameIndex*maxFrameBytes)
+// addFrames adds the DATA frames of part and parts, which have w.payloadBytes together.
+func (w *vectoredWrite) addFrames(streamID uint32, part []byte, parts [][]byte, maxFrameBytes int) {
+	for frameIndex := 0; frameIndex*maxFrameBytes < w.payloadBytes; frameIndex++ {
+		header, missingBytes := w.frameHeaders[frameIndex][:], min(maxFrameBytes, w.payloadBytes-frameIndex*maxFrameBytes)
 		http2.EncodeFrameHeader(header, h2.FrameData, 0, streamID, missingBytes)
 		w.addBuffer(header)
 		for missingBytes > 0 {
@@ -121,5 +157,4 @@ func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameByte
 			part, missingBytes = part[byteCount:], missingBytes-byteCount
 		}
 	}
-	return messageBytes
 }

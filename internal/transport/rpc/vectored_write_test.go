@@ -96,3 +96,40 @@ func TestEncryptedResponsesShareSocketWrite(t *testing.T) {
 		})
 	}
 }
+
+// The peer reads only after all parts, so one vectored write is partial and the later parts find a backlog.
+func TestVectoredPartsOnUnixSocketFormMessages(t *testing.T) {
+	const messageCount, windowBytes = 12, 1 << 30
+	server := serveTestService(t, newTestService(), listenOnUnixSocket(t), listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", server.address), h2.Setting{ID: h2.SettingInitialWindowSize, Val: windowBytes})
+	peer.writeFrames(encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(windowBytes)), encodeHeadersFrame(1, "/test/Stream"))
+	stream := receiveValue(t, server.streams).stream
+	var expected, received []byte
+	for index := range messageCount {
+		payload := slices.Clone(makePayload(3*MinVectoredBytes + index))
+		expected = append(expected, encodeMessage(payload)...)
+		firstBytes := []int{len(payload), MinVectoredBytes, 7}[index%3]
+		runAndFlush(func(flushQueue *FlushQueue) {
+			if stream.SendPart(flushQueue, len(payload)-firstBytes, payload[:3], nil, payload[3:firstBytes]); firstBytes < len(payload) {
+				stream.SendPart(flushQueue, 0, payload[firstBytes:])
+			}
+			clear(payload)
+		})
+	}
+	for len(received) < len(expected) {
+		received = append(received, readFrameOfType[*h2.DataFrame](peer).Data()...)
+	}
+	requireBytes(t, received, expected)
+}
+
+func TestVectoredPartsRespectStreamWindow(t *testing.T) {
+	const windowBytes = 5 * MinVectoredBytes / 2
+	server := serveTestService(t, newTestService(), listenOnUnixSocket(t), listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", server.address), h2.Setting{ID: h2.SettingInitialWindowSize, Val: windowBytes})
+	peer.writeFrames(encodeHeadersFrame(1, "/test/Stream"))
+	stream := receiveValue(t, server.streams).stream
+	runAndFlush(func(flushQueue *FlushQueue) { stream.SendPart(flushQueue, 0, makePayload(MinVectoredBytes)) })
+	if writableBytes, expectedBytes := stream.GetWritableBytes(), windowBytes-MessageHeaderBytes-MinVectoredBytes; writableBytes != expectedBytes {
+		t.Errorf("the stream accepts %d bytes, expected %d", writableBytes, expectedBytes)
+	}
+}
