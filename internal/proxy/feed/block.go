@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/kv"
 	"quorate/internal/service/watch"
@@ -16,7 +17,7 @@ import (
 // blockOverheadBytes is charged per block, and per gap, in addition to its content.
 const blockOverheadBytes = 128
 
-// block is one update of the feed. Except for its summary and its indexes, it is immutable.
+// block is one update of the feed. Except for its indexes, it is immutable.
 type block struct {
 	firstRevision, lastRevision int64
 	// events may start below firstRevision, if they come from an upstream that was behind the log.
@@ -25,8 +26,12 @@ type block struct {
 	// groupIndex is the block's position in group.
 	group      *blockGroup
 	groupIndex int
+	// indexes is nil until getIndexes. Most blocks have one event, and no lagging watcher reads them.
+	indexes atomic.Pointer[blockIndexes]
+}
 
-	// The first lagging watcher that needs summary or index builds it, so that no other decodes the whole block.
+// blockIndexes holds what the first lagging watcher that needs it has built, so that no other decodes the whole block.
+type blockIndexes struct {
 	summary blockSummary
 	// index is sorted by key.
 	index                  []indexEntry
@@ -47,6 +52,13 @@ type blockSummary struct {
 
 // indexEntry locates one event and its key in block.events.
 type indexEntry struct{ eventOffset, keyOffset, keyEnd uint32 }
+
+func (b *block) getIndexes() *blockIndexes {
+	if b.indexes.Load() == nil {
+		b.indexes.CompareAndSwap(nil, new(blockIndexes))
+	}
+	return b.indexes.Load()
+}
 
 func (b *block) getSize() int {
 	size := blockOverheadBytes + cap(b.events)
@@ -81,7 +93,7 @@ func (b *block) checkDecoding(reader *wire.EventReader) {
 }
 
 func (b *block) buildSummary(pageBytes int) {
-	reader, s := wire.NewEventReader(b.events), &b.summary
+	reader, s := wire.NewEventReader(b.events), &b.getIndexes().summary
 	s.page = watch.Page{Events: b.events, ByteCount: len(b.events), Next: kv.Position{Revision: b.lastRevision + 1}}
 	isShared := len(b.events) >= pageBytes/minSharedBlockDivisor
 	var previousRevision int64
@@ -102,10 +114,14 @@ func (b *block) buildSummary(pageBytes int) {
 	b.checkDecoding(&reader)
 }
 
-// compareEvents reports whether selector receives all of b.events as they are, or none for their types.
-func (b *block) compareEvents(selector *watch.Selector, pageBytes int) (receivesAll, receivesNone bool) {
-	b.summaryOnce.Do(func() { b.buildSummary(pageBytes) })
-	s := &b.summary
+func (b *block) getSummary(pageBytes int) *blockSummary {
+	indexes := b.getIndexes()
+	indexes.summaryOnce.Do(func() { b.buildSummary(pageBytes) })
+	return &indexes.summary
+}
+
+// compareEvents reports whether selector receives all of the block's events as they are, or none for their types.
+func (s *blockSummary) compareEvents(selector *watch.Selector) (receivesAll, receivesNone bool) {
 	isAltered := (s.hasPut && selector.ExcludesPut) || (s.hasDelete && selector.ExcludesDelete) || (s.hasPrevious && !selector.HasPrevious)
 	receivesAll = !isAltered && selector.ContainsKey(s.minKey) && selector.ContainsKey(s.maxKey)
 	return receivesAll, (!s.hasPut || selector.ExcludesPut) && (!s.hasDelete || selector.ExcludesDelete)
@@ -114,22 +130,23 @@ func (b *block) compareEvents(selector *watch.Selector, pageBytes int) (receives
 func (b *block) getKey(entry indexEntry) []byte { return b.events[entry.keyOffset:entry.keyEnd] }
 
 func (b *block) buildIndex() {
-	reader := wire.NewEventReader(b.events)
+	reader, x := wire.NewEventReader(b.events), b.getIndexes()
 	for offset := 0; reader.Next(); offset = reader.GetOffset() {
 		// Any occurrence of the key's bytes serves for comparisons.
 		keyOffset := offset + bytes.Index(b.events[offset:], reader.Event.Key)
-		b.index = append(b.index, indexEntry{uint32(offset), uint32(keyOffset), uint32(keyOffset + len(reader.Event.Key))})
+		x.index = append(x.index, indexEntry{uint32(offset), uint32(keyOffset), uint32(keyOffset + len(reader.Event.Key))})
 	}
 	b.checkDecoding(&reader)
-	slices.SortFunc(b.index, func(left, right indexEntry) int { return bytes.Compare(b.getKey(left), b.getKey(right)) })
+	slices.SortFunc(x.index, func(left, right indexEntry) int { return bytes.Compare(b.getKey(left), b.getKey(right)) })
 }
 
 // findEventOffsets replaces offsets with those of the events in the selector's range, in order.
 func (b *block) findEventOffsets(offsets []uint32, selector *watch.Selector) []uint32 {
-	b.indexOnce.Do(b.buildIndex)
-	index := sort.Search(len(b.index), func(i int) bool { return string(b.getKey(b.index[i])) >= selector.Key })
-	for offsets = offsets[:0]; index < len(b.index) && selector.ContainsKey(b.getKey(b.index[index])); index++ {
-		offsets = append(offsets, b.index[index].eventOffset)
+	x := b.getIndexes()
+	x.indexOnce.Do(b.buildIndex)
+	index := sort.Search(len(x.index), func(i int) bool { return string(b.getKey(x.index[i])) >= selector.Key })
+	for offsets = offsets[:0]; index < len(x.index) && selector.ContainsKey(b.getKey(x.index[index])); index++ {
+		offsets = append(offsets, x.index[index].eventOffset)
 	}
 	slices.Sort(offsets)
 	return offsets

@@ -20,21 +20,22 @@ func (e hashedEvent) getHash() uint32   { return uint32(e >> offsetBits) }
 func (e hashedEvent) getOffset() uint32 { return uint32(e) }
 
 func (b *block) buildHashedEvents() {
-	reader := wire.NewEventReader(b.events)
+	reader, x := wire.NewEventReader(b.events), b.getIndexes()
 	for offset := 0; reader.Next(); offset = reader.GetOffset() {
-		b.hashedEvents = append(b.hashedEvents, hashedEvent(hashKey(reader.Event.Key))<<offsetBits|hashedEvent(offset))
+		x.hashedEvents = append(x.hashedEvents, hashedEvent(hashKey(reader.Event.Key))<<offsetBits|hashedEvent(offset))
 	}
 	b.checkDecoding(&reader)
-	slices.Sort(b.hashedEvents)
+	slices.Sort(x.hashedEvents)
 }
 
 // findHashedEvents returns the events whose key has keyHash, in order. They may include events of other keys.
 func (b *block) findHashedEvents(keyHash uint32) []hashedEvent {
-	b.hashedEventsOnce.Do(b.buildHashedEvents)
-	startIndex, _ := slices.BinarySearch(b.hashedEvents, hashedEvent(keyHash)<<offsetBits)
+	x := b.getIndexes()
+	x.hashedEventsOnce.Do(b.buildHashedEvents)
+	startIndex, _ := slices.BinarySearch(x.hashedEvents, hashedEvent(keyHash)<<offsetBits)
 	endIndex := startIndex
-	for endIndex < len(b.hashedEvents) && b.hashedEvents[endIndex].getHash() == keyHash {
+	for endIndex < len(x.hashedEvents) && x.hashedEvents[endIndex].getHash() == keyHash {
 		endIndex++
 	}
-	return b.hashedEvents[startIndex:endIndex]
+	return x.hashedEvents[startIndex:endIndex]
 }

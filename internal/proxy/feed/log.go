@@ -235,17 +235,18 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 		if query.End == "" && r.searchSingleKey(b, &query.Selector, keyHash, toRevision) {
 			page.Cost++
 		} else if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
-			receivesAll, receivesNone := b.compareEvents(&query.Selector, pageBytes)
+			summary := b.getSummary(pageBytes)
+			receivesAll, receivesNone := summary.compareEvents(&query.Selector)
 			receivesAll = receivesAll && b.lastRevision <= toRevision
-			isShared, startsInBlock := page.EventCount == 0 && len(b.events) >= minSharedBytes, page.Next.Revision > b.summary.firstRevision
+			isShared, startsInBlock := page.EventCount == 0 && len(b.events) >= minSharedBytes, page.Next.Revision > summary.firstRevision
 			switch page.Cost += blockSearchCost; {
 			case receivesAll && isShared && startsInBlock:
 				// A cursor stops wherever the window of its stream ends.
-				return b.summary.page.GetSuffix(page.Next.Revision)
+				return summary.page.GetSuffix(page.Next.Revision)
 			case receivesAll && isShared:
-				return &b.summary.page
+				return &summary.page
 			case receivesAll && !startsInBlock:
-				page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+b.summary.page.EventCount
+				page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+summary.page.EventCount
 			case !receivesNone:
 				// A watcher that finds events in every block needs no group's keys.
 				if r.appendMatchingEvents(b, &query.Selector, toRevision); len(r.offsets) == 0 && b.group != searchedGroup {
@@ -266,7 +267,7 @@ func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex i
 // It returns false instead if b may have no other events, and so can be taken whole.
 func (r *logReader) searchSingleKey(b *block, selector *watch.Selector, keyHash uint32, toRevision int64) bool {
 	found := b.findHashedEvents(keyHash)
-	if len(found) > 0 && len(found) == len(b.hashedEvents) {
+	if len(found) > 0 && len(found) == len(b.getIndexes().hashedEvents) {
 		return false
 	}
 	for _, event := range found {

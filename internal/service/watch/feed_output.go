@@ -39,6 +39,8 @@ type feedState struct {
 	uncompressed, compressed []byte
 	// message and deltas are the buffers of the update that is being sent.
 	message, deltas []byte
+	// messagePage is message as a transient page.
+	messagePage Page
 	// idleReportTime is when advanceIdleFeeds is due, or 0. It last ran at idleReportPosition.
 	idleReportTime     time.Duration
 	idleReportPosition int64
@@ -126,11 +128,17 @@ func (s *shard) advanceIdleFeeds() {
 }
 
 func (s *shard) flushFeeds() {
+	drained := s.dirtyFeeds
 	for s.remainingCost = s.quantumCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
 		f := s.dirtyFeeds.popFront()
 		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed && f.flushFeed() && !f.isLive() {
 			f.continueReplay()
 		}
+	}
+	if len(s.dirtyFeeds) == 0 {
+		// The next round reuses the array.
+		clear(drained)
+		s.dirtyFeeds = drained[:0]
 	}
 	if s.isRoundComplete() {
 		s.roundBytes, s.hasReplayedInRound = 0, false
@@ -176,7 +184,8 @@ func (f *feed) flushFeed() bool {
 	owner.counts.eventCount += uint64(f.eventCount)
 	f.dropEvents()
 	f.update, f.hasUpdate = wire.FeedResponse{}, false
-	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
+	owner.messagePage = Page{Events: owner.message, IsTransient: true}
+	return f.sendPage(&owner.messagePage, len(owner.message))
 }
 
 // sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.

@@ -493,8 +493,10 @@ func (s *stream) sendParts(flushQueue *rpc.FlushQueue, data []byte, followingByt
 			break
 		}
 		sentBytes += len(part)
-		s.transport.SendPart(flushQueue, len(data)-sentBytes+followingBytes, part)
+		s.shard.parts[1] = part
+		s.transport.SendPart(flushQueue, len(data)-sentBytes+followingBytes, s.shard.parts[1:]...)
 	}
+	s.shard.parts[1] = nil
 	s.shard.remainingCost -= 1 + sentBytes/bytesPerCostUnit
 	return sentBytes
 }

@@ -15,6 +15,7 @@ type channelStream struct {
 	upstream  Upstream
 	transport rpc.ClientStream
 	encoder   requestEncoder
+	sender    messageSender
 	// pending[index] has the ID firstID+index. The first is unanswered.
 	pending         queue[pendingRequest]
 	firstID         uint64
@@ -123,7 +124,7 @@ func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 	}
 	s.pacer.recordMessage(flushQueue.ReadClock(), timedEndID-1)
 	s.prepareSpeculationLocked(flushQueue)
-	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
+	s.encoder.message, s.encoder.requestCount = s.sender.sendMessage(flushQueue, s.transport, s.encoder.message), 0
 	s.publishIntervalLocked()
 }
 

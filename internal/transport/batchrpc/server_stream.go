@@ -40,6 +40,7 @@ type ServerStream struct {
 	mutex                      sync.Mutex
 	encoder                    responseState
 	message                    []byte
+	sender                     messageSender
 	unansweredCount            int
 	isFlushScheduled, isPaused bool
 	isClosed                   bool
@@ -166,13 +167,18 @@ func (s *ServerStream) RunFlush(flushQueue *rpc.FlushQueue) {
 }
 
 func (s *ServerStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
-	s.message = sendMessage(flushQueue, s.Transport, s.encoder.finishResponse(s.message))
+	s.message = s.sender.sendMessage(flushQueue, s.Transport, s.encoder.finishResponse(s.message))
 }
 
+// messageSender holds the variadic argument of rpc.Sender.Send, which each call would otherwise allocate.
+type messageSender [1][]byte
+
 // sendMessage sends message unless it is empty, and returns the buffer for the next one.
-func sendMessage(flushQueue *rpc.FlushQueue, sender rpc.Sender, message []byte) []byte {
+func (m *messageSender) sendMessage(flushQueue *rpc.FlushQueue, transport rpc.Sender, message []byte) []byte {
 	if len(message) > 0 {
-		sender.Send(flushQueue, message)
+		m[0] = message
+		transport.Send(flushQueue, m[:]...)
+		m[0] = nil
 	}
 	if cap(message) > 4*targetMessageBytes {
 		return nil
