@@ -135,7 +135,7 @@ func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batch
 		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
 	}
 	if c.isWrite {
-		c.proxy.readFences.recordWrite(c.caller.Token)
+		c.proxy.readFences.recordWrite(&c.caller)
 	}
 	c.proxy.recordHeader(&response.Header)
 	parts := messagePool.Get().(*messageParts)

@@ -56,10 +56,15 @@ func (l *lane) submitCall(flushQueue *rpc.FlushQueue, request *flow.Request[queu
 	now, call := flushQueue.GetPollTime(), request.Owner
 	l.mutex.Lock()
 	verdict := l.queue.AddRequest(now, request)
+	l.scheduleFlushLocked(flushQueue)
+	if verdict == flow.Started && request.Class == flow.ClassUnordered && !l.isStarting {
+		l.mutex.Unlock()
+		call.startAttempt(flushQueue)
+		return
+	}
 	if verdict == flow.Started {
 		l.started = append(l.started, call)
 	}
-	l.scheduleFlushLocked(flushQueue)
 	if l.startCallsAndUnlock(flushQueue); verdict == flow.Refused {
 		call.refuseCall(flushQueue)
 	}

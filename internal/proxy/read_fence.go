@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -17,11 +18,16 @@ import (
 // maxFencedTokenBytes bounds the memory of readFences, which then starts over. Each token counts as at least minFencedTokenBytes.
 const maxFencedTokenBytes, minFencedTokenBytes = 4 << 20, 256
 
+// recentTokenCount tokens of maxMetadataBytes fit in maxFencedTokenBytes.
+const recentTokenCount = 128
+
 // readFences precedes each user's first read with a write that changes nothing: the revocation of lease 0. Apply executes no
 // write of that user from the proxy's former processes afterwards, even if they left no session file. See journal/proxy-restart-order.md.
 type readFences struct {
-	// passedTokens is the set of the tokens whose user is in fencedUsers, or that the cluster has refused.
+	// passedTokens maps each token whose user is in fencedUsers, or that the cluster has refused, to a pointer to it.
 	passedTokens sync.Map
+	// recentTokens holds such pointers by ClientID, which saves the hash of a token.
+	recentTokens [recentTokenCount]atomic.Pointer[string]
 
 	mutex         sync.Mutex
 	tokenBytes    int
@@ -43,7 +49,7 @@ func newReadFences() *readFences {
 // holdRead reports whether c must wait for a fence. If so, it starts a new attempt afterwards. Only the first proxy holds a read. f may be nil.
 func (f *readFences) holdRead(flushQueue *rpc.FlushQueue, c *forwardedCall) bool {
 	token := c.caller.Token
-	if !c.method.isRepeatable || c.method.isSerial || f.hasPassed(token) || c.client.HasMetadata(wire.ProxiedMetadataKey) {
+	if !c.method.isRepeatable || c.method.isSerial || f.hasPassed(&c.caller) || c.client.HasMetadata(wire.ProxiedMetadataKey) {
 		return false
 	}
 	userName := auth.PeekUserName(token)
@@ -59,12 +65,17 @@ func (f *readFences) holdRead(flushQueue *rpc.FlushQueue, c *forwardedCall) bool
 	return true
 }
 
-// hasPassed reports whether the reads of token need no further fence.
-func (f *readFences) hasPassed(token string) bool {
+// hasPassed reports whether the reads of caller need no further fence.
+func (f *readFences) hasPassed(caller *batchrpc.Caller) bool {
 	if f == nil {
 		return true
 	}
-	if _, hasPassed := f.passedTokens.Load(token); hasPassed {
+	token, recent := caller.Token, &f.recentTokens[caller.ClientID%recentTokenCount]
+	if passed := recent.Load(); passed != nil && *passed == token {
+		return true
+	}
+	if passed, hasPassed := f.passedTokens.Load(token); hasPassed {
+		recent.Store(passed.(*string))
 		return true
 	}
 	f.mutex.Lock()
@@ -76,9 +87,9 @@ func (f *readFences) hasPassed(token string) bool {
 	return hasPassed
 }
 
-// recordWrite follows a successful write with token, which has the effect of a fence.
-func (f *readFences) recordWrite(token string) {
-	if !f.hasPassed(token) {
+// recordWrite follows a successful write of caller, which has the effect of a fence.
+func (f *readFences) recordWrite(caller *batchrpc.Caller) {
+	if token := caller.Token; !f.hasPassed(caller) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.passTokenLocked(token)
@@ -93,7 +104,7 @@ func (f *readFences) passTokenLocked(token string) {
 		f.passedTokens.Clear()
 		clear(f.fencedUsers)
 	}
-	f.passedTokens.Store(token, nil)
+	f.passedTokens.Store(token, &token)
 }
 
 // HandleResponse implements batchrpc.WriteHandler. A read whose token has been refused is sent too, and gets its own error.

@@ -75,7 +75,7 @@ func (c *forwardedCall) findMinRevision() (minRevision int64, isOrdered bool) {
 	if c.client.HasMetadata(wire.ProxiedMetadataKey) {
 		return wire.GetMinRevision(c.client)
 	}
-	if p.order.hasCalls() || p.session.FindDirectConflict(c.GetRequest()) != 0 || !p.readFences.hasPassed(c.caller.Token) {
+	if p.order.hasCalls() || p.session.FindDirectConflict(c.GetRequest()) != 0 || !p.readFences.hasPassed(&c.caller) {
 		return 0, false
 	}
 	return p.session.GetWriteRevision(), p.session.HasWriteRevision()

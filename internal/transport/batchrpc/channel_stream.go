@@ -202,14 +202,29 @@ func (s *channelStream) acceptResponsesLocked(
 	return slices.DeleteFunc(answered, func(answer answeredExchange) bool { return answer.exchange == nil })
 }
 
+// decodeResponses reads the dictionary's entries last, so that their cache misses overlap.
 func (s *channelStream) decodeResponses(message []byte) error {
+	err := s.scanResponses(message)
+	for index := range s.answered {
+		if answer := &s.answered[index]; answer.hasEntry {
+			var isValid bool
+			if answer.response.Body, isValid = decodeEntry(answer.response.Body); !isValid {
+				s.answered = slices.Delete(s.answered, index, len(s.answered))
+				return errMalformed
+			}
+		}
+	}
+	return err
+}
+
+func (s *channelStream) scanResponses(message []byte) error {
 	for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
-		response, err := s.decoder.readResponse(&scanner)
+		response, err := s.decoder.scanResponse(&scanner)
 		if err != nil {
 			return err
 		}
 		s.answered = append(s.answered, answeredExchange{
-			requestID: s.decoder.requestID, response: response, quorum: s.decoder.quorum,
+			requestID: s.decoder.requestID, response: response, quorum: s.decoder.quorum, hasEntry: s.decoder.hasEntry,
 		})
 	}
 	return nil

@@ -139,8 +139,9 @@ func (s *responseState) readBody(scanner *wire.Scanner, mode bodyMode) (body []b
 		s.dictionary.storeBody(body)
 		return body, true
 	case mode == bodyReference && len(input) >= referenceBytes:
+		s.hasEntry = true
 		scanner.Remaining = input[referenceBytes:]
-		return s.dictionary.findBody(int(input[0]) | int(input[1])<<8 | int(input[2])<<16)
+		return s.dictionary.findEntry(int(input[0]) | int(input[1])<<8 | int(input[2])<<16)
 	default:
 		return nil, mode == bodyEmpty
 	}

@@ -17,6 +17,8 @@ type answeredExchange struct {
 	quorum *raft.ReadQuorum
 	// pollerIndex is that of the FlushQueue that sent the request.
 	pollerIndex int32
+	// hasEntry is that of responseState. Only decodeResponses uses it.
+	hasEntry bool
 }
 
 // responseGroup passes responses to another poller, whose core has their calls and connections in its cache.

@@ -66,12 +66,20 @@ func (d *dictionary) storeBody(body []byte) {
 	d.chunks[index] = protowire.AppendBytes(d.chunks[index], body)
 }
 
-func (d *dictionary) findBody(reference int) (body []byte, isFound bool) {
+// findEntry returns the bytes from the entry at reference on, and starts to load them.
+func (d *dictionary) findEntry(reference int) (entry []byte, isFound bool) {
 	index, offset := reference/chunkBytes, reference%chunkBytes
 	if index >= len(d.chunks) || offset >= len(d.chunks[index]) {
 		return nil, false
 	}
-	scanner := wire.Scanner{Remaining: d.chunks[index][offset:]}
+	entry = d.chunks[index][offset:]
+	cacheline.PrefetchBytes(entry, 1)
+	return entry, true
+}
+
+// decodeEntry returns the body of a result of findEntry.
+func decodeEntry(entry []byte) (body []byte, isValid bool) {
+	scanner := wire.Scanner{Remaining: entry}
 	body = scanner.ReadBytes()
 	return body, !scanner.IsMalformed
 }

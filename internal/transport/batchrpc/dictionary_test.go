@@ -26,6 +26,18 @@ func newResponsePipe() *responsePipe {
 	return &responsePipe{encoder: responseState{index: newDictionaryIndex()}}
 }
 
+// readResponse is channelStream.decodeResponses for one response.
+func (s *responseState) readResponse(scanner *wire.Scanner) (Response, error) {
+	response, err := s.scanResponse(scanner)
+	if err == nil && s.hasEntry {
+		var isValid bool
+		if response.Body, isValid = decodeEntry(response.Body); !isValid {
+			err = errMalformed
+		}
+	}
+	return response, err
+}
+
 // passResponse returns the decoded body.
 func (p *responsePipe) passResponse(t testing.TB, requestID uint64, expected *Response) []byte {
 	p.message = p.encoder.finishResponse(p.encoder.appendResponse(p.message[:0], requestID, expected))

@@ -151,6 +151,8 @@ type responseState struct {
 	index *dictionaryIndex
 	// flagsOffset and bodyOffset locate the response that awaits finishResponse. bodyOffset is 0 if there is none.
 	flagsOffset, bodyOffset int
+	// hasEntry is a result of scanResponse.
+	hasEntry bool
 }
 
 func (s *responseState) appendResponse(message []byte, requestID uint64, response *Response) []byte {
@@ -163,8 +165,10 @@ func (s *responseState) appendResponse(message []byte, requestID uint64, respons
 	return protowire.AppendBytes(message, response.Body)
 }
 
-// readResponse reads the next response, whose request is then s.requestID, and whose condition s.quorum.
-func (s *responseState) readResponse(scanner *wire.Scanner) (Response, error) {
+// scanResponse reads the next response, whose request is then s.requestID, and whose condition s.quorum.
+// If s.hasEntry is then set, its Body needs decodeEntry.
+func (s *responseState) scanResponse(scanner *wire.Scanner) (Response, error) {
+	s.hasEntry = false
 	if err := s.readQuorum(scanner); err != nil {
 		return Response{}, err
 	}
