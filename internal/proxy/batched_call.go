@@ -149,5 +149,8 @@ func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batch
 // PrefetchState implements batchrpc.ClientExchange.
 func (c *forwardedCall) PrefetchState() { cacheline.PrefetchValue(c) }
 
-// GetClient implements batchrpc.ClientExchange.
-func (c *forwardedCall) GetClient() rpc.CallInfo { return c.client }
+// PrefetchClient implements batchrpc.ClientExchange.
+func (c *forwardedCall) PrefetchClient() {
+	cacheline.PrefetchBytes(c.key, cacheline.Bytes)
+	rpc.Prefetch(c.client)
+}

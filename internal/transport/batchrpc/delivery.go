@@ -81,14 +81,15 @@ func deliverResponses(flushQueue *rpc.FlushQueue, answered []answeredExchange) {
 // ClientExchange is an Exchange whose response completes a call.
 type ClientExchange interface {
 	rpc.Prefetcher
-	GetClient() rpc.CallInfo
+	// PrefetchClient starts to load what the state of PrefetchState points to.
+	PrefetchClient()
 }
 
 // prefetchExchanges follows each pointer for the whole group before the next one, so that the cache misses overlap.
 func prefetchExchanges(group []answeredExchange) {
 	exchanges := make([]ClientExchange, 0, cacheline.GroupLength)
 	for index := range group {
-		cacheline.PrefetchBytes(group[index].response.Body, 3*cacheline.Bytes)
+		cacheline.PrefetchBytes(group[index].response.Body, 6*cacheline.Bytes)
 		switch exchange := group[index].exchange.(type) {
 		case ClientExchange:
 			exchange.PrefetchState()
@@ -98,6 +99,6 @@ func prefetchExchanges(group []answeredExchange) {
 		}
 	}
 	for _, exchange := range exchanges {
-		rpc.Prefetch(exchange.GetClient())
+		exchange.PrefetchClient()
 	}
 }
