@@ -111,9 +111,9 @@
 //   - A delete of one key, or a Txn with several writes: Those of its keys, all ranges, and keys of those forms.
 //   - A range delete, LeaseRevoke, or a command of the Coordination service: All.
 //
-// A put that removes a try-lock's lease can also grant a group, under any names. So a range follows every put if it is
-// large, is part of a Txn, or has a limit, a filter or count_only. Any other range is read again after those puts if
-// its response has a key of those forms.
+// A put that removes a try-lock's lease can also grant a group, under any names. So a range follows every put without
+// a lease or ignore_lease if it is large, is part of a Txn, or has a limit, a filter or count_only. Any other range is
+// read again after those puts if its response has a key of those forms.
 //
 // A read at a past revision, and any call other than Range and Txn, follows all earlier writes. To learn a write's
 // outcome, read its key: the header revision of another read proves nothing.

@@ -3,8 +3,9 @@ package batchrpc
 import "quorate/internal/wire"
 
 // A put can remove the lease of a try-lock, which grants a group. That rewrites or deletes the group's contenders under
-// names that no proxy can predict. So every put conflicts with every range that includes a contender. The response of
-// a complete range shows whether it does, which spares ranges of plain data the wait. See journal/read-after-group-grant.md.
+// names that no proxy can predict. So every put without a lease conflicts with every range that includes a contender.
+// The response of a complete range shows whether it does, which spares ranges of plain data the wait.
+// See journal/read-after-group-grant.md.
 
 // isCompleteRange reports whether the response to request lists each key of its range.
 func isCompleteRange(request *wire.RangeRequest) bool {
@@ -14,7 +15,7 @@ func isCompleteRange(request *wire.RangeRequest) bool {
 
 // FindIndirectConflict is FindConflict for a range of which ListsContender is true, or whose response is not checked.
 func (s *Session) FindIndirectConflict() (writeCount uint64) {
-	if writeCount = s.conflicts.anyKeyCount.Load(); writeCount <= s.decidedCount.Load() {
+	if writeCount = s.conflicts.indirectCount.Load(); writeCount <= s.decidedCount.Load() {
 		return 0
 	}
 	return writeCount

@@ -25,7 +25,9 @@ type writeScope uint8
 const (
 	// scopeNone is that of a write that changes no key.
 	scopeNone writeScope = iota
-	// scopePut includes the keys of contenders and queue items. The written key may be a try-lock that delays a grant.
+	// scopeLeasedPut includes the keys of contenders and queue items. The written key keeps or gets a lease.
+	scopeLeasedPut
+	// scopePut includes the ranges that have a contender. The written key may be a try-lock that delays a grant.
 	scopePut
 	// scopeRanges includes every range. The grant that follows a delete can also change the contenders of other names.
 	scopeRanges
@@ -36,7 +38,7 @@ const (
 // writeFootprint describes what a write can change.
 type writeFootprint struct {
 	scope writeScope
-	// putKey is the only key of a write with scopePut.
+	// putKey is the only key of a write with scopeLeasedPut or scopePut.
 	putKey []byte
 }
 
@@ -59,7 +61,7 @@ func computeFootprint(request *Request, visitKey func(key []byte)) (footprint wr
 	case KindPut:
 		var put wire.PutRequest
 		err = put.Decode(request.Body)
-		addKey(put.Key, nil, scopePut)
+		addKey(put.Key, nil, getPutScope(&put))
 	case KindDelete:
 		var deletion wire.DeleteRequest
 		err = deletion.Decode(request.Body)
@@ -79,12 +81,20 @@ func computeFootprint(request *Request, visitKey func(key []byte)) (footprint wr
 	return footprint
 }
 
+// getPutScope relies on a try-lock ending only with its key or with a put that leaves that key without a lease.
+func getPutScope(put *wire.PutRequest) writeScope {
+	if put.Lease != 0 || put.IgnoresLease {
+		return scopeLeasedPut
+	}
+	return scopePut
+}
+
 func visitWrites(txn *wire.TxnRequest, visit func(key, end []byte, scope writeScope)) {
 	for _, branch := range txn.GetBranches() {
 		for index := range branch {
 			switch operation := &branch[index]; operation.Kind {
 			case wire.OperationPut:
-				visit(operation.Put.Key, nil, scopePut)
+				visit(operation.Put.Key, nil, getPutScope(&operation.Put))
 			case wire.OperationDelete:
 				visit(operation.Delete.Key, operation.Delete.End, scopeRanges)
 			case wire.OperationTxn:
@@ -113,7 +123,7 @@ func isCoordinationKey(key []byte) bool {
 
 // canChangeRange reports whether the write can change a key from start to end.
 func (f *writeFootprint) canChangeRange(start, end []byte) bool {
-	if f.scope != scopePut {
+	if f.scope != scopeLeasedPut && f.scope != scopePut {
 		return f.scope != scopeNone
 	}
 	// The contenders of putKey sort between it and every key that follows their prefix.
@@ -128,6 +138,8 @@ type conflictIndex struct {
 	// anyKeyCount has the latest write that can change a key, and allKeysCount the latest with scopeAll.
 	anyKeyCount  atomic.Uint64
 	allKeysCount atomic.Uint64
+	// indirectCount has the latest write that can cause a grant.
+	indirectCount atomic.Uint64
 	// countsByKey has the latest write of any key in each slot.
 	countsByKey [conflictSlotCount]atomic.Uint64
 }
@@ -141,6 +153,9 @@ func (c *conflictIndex) recordWrite(request *Request, count uint64) writeFootpri
 	footprint := computeFootprint(request, func(key []byte) { c.getKeySlot(key).Store(count) })
 	if footprint.scope != scopeNone {
 		c.anyKeyCount.Store(count)
+	}
+	if footprint.scope >= scopePut {
+		c.indirectCount.Store(count)
 	}
 	if footprint.scope == scopeAll {
 		c.allKeysCount.Store(count)
@@ -206,7 +221,9 @@ func (s *Session) findRangeConflict(key, end []byte, revision int64, omitsIndire
 		return s.startedCount.Load()
 	case len(end) > 0 && omitsIndirect:
 		return s.scanWrites(key, end)
-	case len(end) > 0 || isCoordinationKey(key):
+	case len(end) > 0:
+		return max(s.scanWrites(key, end), s.conflicts.indirectCount.Load())
+	case isCoordinationKey(key):
 		return s.conflicts.anyKeyCount.Load()
 	}
 	return max(s.conflicts.allKeysCount.Load(), s.conflicts.getKeySlot(key).Load())

@@ -128,3 +128,32 @@ func TestOnlyRangeThatHidesOrListsContendersFollowsPutOfOtherName(t *testing.T) 
 		}
 	}
 }
+
+func TestRangeFollowsLeasedPutOnlyOfItsOwnKeys(t *testing.T) {
+	limited := func(key, end string) Request {
+		return buildRequest(t, KindRange, &pb.RangeRequest{Key: []byte(key), RangeEnd: []byte(end), Limit: 1})
+	}
+	for _, put := range []*pb.PutRequest{{Key: []byte("a"), Lease: 1}, {Key: []byte("a"), IgnoreLease: true}} {
+		txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
+		for _, write := range []Request{buildRequest(t, KindPut, put), buildRequest(t, KindTxn, txn)} {
+			session := newUnconnectedSession()
+			session.StartWrite(new(rpc.FlushQueue), buildRequest(t, KindPut, &pb.PutRequest{Key: []byte("c")}), &ignoringHandler{})
+			session.StartWrite(new(rpc.FlushQueue), write, &ignoringHandler{})
+			counts := [...]uint64{session.FindIndirectConflict(), session.FindConflict(limited("b/", "b0")), session.FindConflict(limited("a", "b"))}
+			if expected := [...]uint64{1, 1, 2}; counts != expected {
+				t.Errorf("after %v, contenders, another range and its range follow %v writes, expected %v", put, counts, expected)
+			}
+		}
+	}
+}
+
+func BenchmarkListsContender(b *testing.B) {
+	response := &pb.RangeResponse{}
+	for index := range 100 {
+		response.Kvs = append(response.Kvs, &mvccpb.KeyValue{Key: fmt.Appendf(nil, "fleet/records/%08d", index), Value: make([]byte, 256)})
+	}
+	message := testutil.RequireResult(proto.Marshal(response))(b)
+	for b.Loop() {
+		ListsContender(message)
+	}
+}
