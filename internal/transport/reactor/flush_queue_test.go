@@ -50,6 +50,12 @@ func TestPacedPollerDefersOnlyLowPriorityWrites(t *testing.T) {
 	executor.PostAtLowPriority(newTask("read 3"))
 	poller.Poll(new(FlushQueue), 0)
 	requireCalls("read 3", "send read 2", "send read 3")
+
+	poller.isPaced, poller.sharesWrites = true, true
+	executor.PostAtLowPriority(newTask("read 4"))
+	executor.Post(newTask("write"))
+	poller.Poll(new(FlushQueue), 0)
+	requireCalls("write", "read 4", "send write", "send read 4")
 }
 
 // deferringHandler records the order of its input and of the two tasks that each input defers.

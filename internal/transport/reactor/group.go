@@ -84,6 +84,9 @@ const (
 	lowPrioritySpreadTime = eventloop.MaxOpenLoopInterval
 	minLowPriorityWrites  = 6
 	maxLowPriorityWrites  = 2 * maxQuantaPerPoll
+	// Up to maxSharingSocketCount sockets, no such burst is long, and most sockets have responses of both priorities.
+	// Spreading would write them twice, and delay the reads (journal/poller-work.md).
+	maxSharingSocketCount = 64
 )
 
 // countDueWrites returns how many of waitingCount low-priority writes follow an iteration that began elapsed after the previous one.
@@ -120,6 +123,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 		if p.isPaced = !p.updateDeferral() && p.isPaced; !p.isPaced {
 			p.lowPriorityQueue.Flush()
 		}
+		p.sharesWrites = p.isPaced && p.getSocketCount() <= maxSharingSocketCount
 		p.lowPriorityQueue.flushOldest(countDueWrites(len(p.lowPriorityQueue.flushers), p.now-previousTime))
 		g.updateOffloading(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)

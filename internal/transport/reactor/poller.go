@@ -71,6 +71,8 @@ type Poller struct {
 	now, iterationStartTime time.Duration
 	// isPaced means that the caller of handleEvents flushes lowPriorityQueue.
 	isPaced bool
+	// sharesWrites overrides that: the tasks of both priorities share one write of each socket, before new input is read.
+	sharesWrites bool
 	// eventCount is the number of socket events that the pacer has not seen.
 	eventCount int
 	// omitsClients means that the events of this iteration are those of priorityEpoll.
@@ -171,10 +173,11 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	for len(p.timedTasks) > 0 && p.timedTasks[0].key <= int64(p.now) {
 		tasks = append(tasks, postedTask{Flusher: p.timedTasks.popEntry().value, isLowPriority: true})
 	}
-	p.runTasks(flushQueue, tasks, false)
-	flushQueue.Flush()
+	if p.runTasks(flushQueue, tasks, false); !p.sharesWrites {
+		flushQueue.Flush()
+	}
 	p.runTasks(&p.lowPriorityQueue, tasks, true)
-	if !p.isPaced {
+	if flushQueue.Flush(); !p.isPaced || p.sharesWrites {
 		p.lowPriorityQueue.Flush()
 	}
 	clear(tasks)
@@ -285,6 +288,8 @@ func (p *Poller) handleNotifications(flushQueue *FlushQueue) {
 	clear(notified)
 	p.spareNotified = notified[:0]
 }
+
+func (p *Poller) getSocketCount() int { return len(p.slots) - len(p.freeSlotIndexes) }
 
 func (p *Poller) allocateSlot(socket *Socket) (slotIndex int32) {
 	if freeCount := len(p.freeSlotIndexes); freeCount > 0 {

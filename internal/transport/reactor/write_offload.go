@@ -46,7 +46,7 @@ func (s *Socket) OffloadWrite(writer SocketWriter) bool {
 // updateOffloading runs on p at the end of each iteration.
 func (g *Group) updateOffloading(p *Poller, now time.Duration) {
 	var target *writerLoop
-	if len(p.slots)-len(p.freeSlotIndexes) >= minOffloadingSocketCount && now-p.iterationStartTime >= minOffloadingDuration {
+	if p.getSocketCount() >= minOffloadingSocketCount && now-p.iterationStartTime >= minOffloadingDuration {
 		target = g.getWriterLoop()
 	}
 	if p.offloadTarget.Load() != target {
