@@ -2,7 +2,6 @@ package watch
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"quorate/internal/kv"
@@ -99,18 +98,19 @@ func (s *shard) startRound() {
 // sendDeliveries continues the round. It serves a group's watchers in descending
 // order, because a watcher that leaves the group is replaced by the last one.
 func (s *shard) sendDeliveries() {
+	prefetchedCount := 0
 	for s.remainingCost = s.getDeliveryCost(); s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
 		d := &s.deliveries[s.nextDeliveryIndex]
-		for d.remainingCount = min(d.remainingCount, len(d.group.liveWatchers)); d.remainingCount > 0; {
+		for d.countRemainingWatchers() > 0 {
 			if s.remainingCost <= 0 {
 				return
 			}
-			watchers := d.group.liveWatchers[max(d.remainingCount-deliveryGroupLength, 0):d.remainingCount]
-			d.remainingCount -= len(watchers)
-			s.prefetchWatchers(watchers)
-			for _, w := range slices.Backward(watchers) {
-				w.sendDelivery(d)
+			if prefetchedCount == 0 {
+				prefetchedCount = s.prefetchWatchers()
 			}
+			prefetchedCount--
+			d.remainingCount = d.countRemainingWatchers() - 1
+			d.group.liveWatchers[d.remainingCount].sendDelivery(d)
 		}
 		d.group.deliveryNumber = 0
 		s.buffers.returnBuffer(d.events)
@@ -119,8 +119,17 @@ func (s *shard) sendDeliveries() {
 	s.deliveries, s.nextDeliveryIndex = s.deliveries[:0], 0
 }
 
-// prefetchWatchers follows each pointer for all watchers before the next one, so that the cache misses overlap.
-func (s *shard) prefetchWatchers(watchers []*watcher) {
+func (d *delivery) countRemainingWatchers() int { return min(d.remainingCount, len(d.group.liveWatchers)) }
+
+// prefetchWatchers returns the number of the next watchers that it has loaded. Most groups of single keys have one watcher, so it
+// takes those of several deliveries. It follows each pointer for all of them before the next one, so that the cache misses overlap.
+func (s *shard) prefetchWatchers() (watcherCount int) {
+	watchers := make([]*watcher, 0, deliveryGroupLength)
+	for index := s.nextDeliveryIndex; index < len(s.deliveries) && len(watchers) < deliveryGroupLength; index++ {
+		d := &s.deliveries[index]
+		remaining := d.group.liveWatchers[:d.countRemainingWatchers()]
+		watchers = append(watchers, remaining[max(len(remaining)-(deliveryGroupLength-len(watchers)), 0):]...)
+	}
 	for _, w := range watchers {
 		cacheline.AddValue(&s.burst, w)
 	}
@@ -135,6 +144,7 @@ func (s *shard) prefetchWatchers(watchers []*watcher) {
 		transports = append(transports, w.stream.transport)
 	}
 	rpc.PrefetchSends(&s.burst, transports)
+	return len(watchers)
 }
 
 // sendPendingEvents sends a live watcher its events of the current round, ahead of its group.
