@@ -51,7 +51,13 @@ func (x *rangeIndex) removeGroup(removed *group) {
 
 // appendMatches appends the groups whose range contains key.
 func (x *rangeIndex) appendMatches(matches []*group, key []byte) []*group {
-	return x.root.appendMatches(x.singleKeys.appendMatches(matches, key), key)
+	offset := len(matches)
+	matches = x.singleKeys.appendMatches(matches, key)
+	// Watched single keys, such as locks, often lie outside all intervals, which isInInterval then knows without a search.
+	if len(matches) > offset && !x.isInInterval(key) {
+		return matches
+	}
+	return x.root.appendMatches(matches, key)
 }
 
 // appendOverlaps appends the groups whose range overlaps the given one. For an interval it inspects every single-key group.
