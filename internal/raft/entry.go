@@ -19,9 +19,9 @@ const (
 
 // MinSharedDataBytes is the length from which a Node keeps the Data of an Entry that it receives, which must
 // then never change. It copies shorter Data, so the driver may reuse the buffer of a shorter message.
-const MinSharedDataBytes = 4 << 10
+const MinSharedDataBytes = 32 << 10
 
-// Entry is one log entry. The Data of an entry that a Node returns never changes.
+// Entry is one log entry. A Node reuses the memory of Data below MinSharedDataBytes: each method that returns entries says when.
 type Entry struct {
 	Index uint64
 	Term  uint64

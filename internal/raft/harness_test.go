@@ -24,6 +24,7 @@ type testNode struct {
 	isPaused, isDiskStuck, isApplyStuck bool
 	// The disk holds the applied entries after releasedIndex.
 	releasedIndex uint64
+	latestWrite   Write
 }
 
 // newTestCluster returns a cluster whose node i has the ID i+1, once all are verified.
@@ -84,11 +85,13 @@ func (c *testCluster) stepNode(node *testNode) (isBusy bool) {
 			c.nodes[sent.To-1].HandleMessage(&received)
 		}
 	}
-	if _, hasWrite := node.TakeWrite(nil); hasWrite && !node.isDiskStuck {
-		node.ReportSaved()
-		isBusy = true
+	if write, hasWrite := node.TakeWrite(nil); hasWrite {
+		if node.latestWrite = write; !node.isDiskStuck {
+			node.ReportSaved()
+			isBusy = true
+		}
 	}
-	node.applied = node.TakeCommittedEntries(node.applied)
+	node.applied = append(node.applied, cloneEntries(node.TakeCommittedEntries(nil))...)
 	if !node.isApplyStuck {
 		node.ReportApplied(node.commitIndex)
 	}

@@ -13,8 +13,6 @@ const (
 	// of an append constant, where one slice would be copied as it grows.
 	logBlockLength = 256
 	maxSpareBlocks = 16
-	// arenaChunkBytes is the allocation unit for copied entry data.
-	arenaChunkBytes = 64 * MinSharedDataBytes
 )
 
 type logSlot struct {
@@ -38,8 +36,7 @@ type memoryLog struct {
 	blocks []*[logBlockLength]logSlot
 	// spareBlocks are those that the latest discard removed.
 	spareBlocks []*[logBlockLength]logSlot
-	// arena is the unused remainder of the chunk that receives copied data.
-	arena []byte
+	arena       dataArena
 	// memberships is ordered by index; the first is at or below baseIndex.
 	memberships []membershipRecord
 }
@@ -47,6 +44,7 @@ type memoryLog struct {
 func (l *memoryLog) resetLog(base Position, membership Membership) {
 	*l = memoryLog{
 		baseIndex: base.Index, lastIndex: base.Index,
+		arena:       dataArena{chunkBytes: l.arena.chunkBytes},
 		blocks:      []*[logBlockLength]logSlot{{}},
 		memberships: []membershipRecord{{base.Index, membership, CommitBound{Index: base.Index, Term: base.Term}}},
 	}
@@ -88,7 +86,9 @@ func (l *memoryLog) appendEntry(entry Entry) {
 	if l.lastIndex/logBlockLength-l.baseIndex/logBlockLength == uint64(len(l.blocks)) {
 		l.blocks = append(l.blocks, l.allocateBlock())
 	}
-	entry.Data = l.retainData(entry.Data)
+	if length := len(entry.Data); length > 0 && length < MinSharedDataBytes {
+		entry.Data = append(l.arena.allocateData(entry.Index, length), entry.Data...)
+	}
 	*l.getSlot(l.lastIndex) = logSlot{entry, endOffset}
 	if entry.Type == EntryTermStart || entry.Type == EntryMembership {
 		if membership := DecodeChangeOutcome(&entry).Membership; membership != nil {
@@ -108,20 +108,6 @@ func (l *memoryLog) allocateBlock() *[logBlockLength]logSlot {
 	block := l.spareBlocks[0]
 	l.spareBlocks = slices.Delete(l.spareBlocks, 0, 1)
 	return block
-}
-
-// retainData packs short data into large chunks, which the garbage collector marks far faster than an object per entry.
-func (l *memoryLog) retainData(data []byte) []byte {
-	length := len(data)
-	switch {
-	case length == 0 || length >= MinSharedDataBytes:
-		return data
-	case length > len(l.arena):
-		l.arena = make([]byte, arenaChunkBytes)
-	}
-	retained := l.arena[:length:length]
-	l.arena = l.arena[copy(retained, data):]
-	return retained
 }
 
 // copyEntries appends the entries in (afterIndex, lastIndex] to entries.

@@ -11,7 +11,7 @@ import (
 
 func TestMemoryLogMatchesSlice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var log memoryLog
+		log := memoryLog{arena: newDataArena(32 << 20)}
 		baseIndex := rapid.Uint64Range(0, 600).Draw(t, "baseIndex")
 		log.resetLog(Position{Index: baseIndex}, nil)
 		var expected []Entry
@@ -38,6 +38,7 @@ func TestMemoryLogMatchesSlice(t *testing.T) {
 				count := drawCount(t)
 				expected, baseIndex = expected[count:], baseIndex+uint64(count)
 				log.discardThrough(baseIndex)
+				log.arena.releaseThrough(baseIndex)
 			},
 			"": func(t *rapid.T) {
 				actual := log.copyEntries(nil, baseIndex, log.lastIndex)

@@ -1,9 +1,6 @@
 package raft
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Incarnation identifies one run of a replica's process. It is drawn at random, and NewNode ends it with incarnationMarker.
 type Incarnation [16]byte
@@ -122,11 +119,4 @@ func (m *Message) CountDataBytes() (byteCount int) {
 		}
 	}
 	return byteCount
-}
-
-// Clone returns a copy that stays valid after the node's next step. It shares the entries' data, which is immutable.
-func (m *Message) Clone() *Message {
-	clone := *m
-	clone.Entries, clone.Proposals = slices.Clone(m.Entries), slices.Clone(m.Proposals)
-	return &clone
 }

@@ -3,6 +3,7 @@ package raft
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -108,6 +109,7 @@ type Node struct {
 func NewNode(config Config, state RecoveredState, now Time) *Node {
 	copy(config.Incarnation[len(Incarnation{})-len(incarnationMarker):], incarnationMarker)
 	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
+	n.log.arena, n.proposals.arena = newDataArena(config.RetainedLogBytes), newDataArena(config.RetainedLogBytes)
 	n.log.resetLog(state.Base, state.Membership)
 	for _, entry := range state.Entries {
 		n.log.appendEntry(entry)
@@ -208,7 +210,7 @@ func (n *Node) adoptTerm(term uint64) {
 	n.term, n.vote = term, 0
 	n.storage.markDirty()
 	n.follower = followerState{}
-	n.proposals = proposalState{}
+	n.proposals = proposalState{arena: newDataArena(n.config.RetainedLogBytes)}
 	n.becomeFollower()
 }
 
@@ -285,8 +287,21 @@ func (n *Node) TakeMessages() []Message {
 	return messages
 }
 
+// RetainMessage returns a copy of m, from TakeMessages, that stays valid indefinitely. It copies no entry data.
+func (n *Node) RetainMessage(m *Message) *Message {
+	if len(m.Entries) > 0 {
+		n.log.arena.shareFrom(m.Entries[0].Index)
+	}
+	if len(m.Proposals) > 0 {
+		n.proposals.arena.shareFrom(m.Proposals[0].Index)
+	}
+	retained := *m
+	retained.Entries, retained.Proposals = slices.Clone(m.Entries), slices.Clone(m.Proposals)
+	return &retained
+}
+
 // TakeCommittedEntries appends the newly committed entries to entries. They may be
-// applied before this node has saved them, since a majority has.
+// applied before this node has saved them, since a majority has. Their data is valid until ReportApplied covers them.
 func (n *Node) TakeCommittedEntries(entries []Entry) []Entry {
 	entries = n.log.copyEntries(entries, n.deliveredIndex, n.commitIndex)
 	n.deliveredIndex = n.commitIndex
@@ -300,8 +315,12 @@ func (n *Node) ReportApplied(index uint64) {
 	discardableIndex := min(n.appliedIndex, n.storage.issuedIndex)
 	retainedBytes := n.config.RetainedLogBytes
 	// Discard in steps, so that most calls do nothing.
-	if excessBytes := n.log.countBytes(0, discardableIndex) - retainedBytes; excessBytes > retainedBytes/256 {
+	if excessBytes := n.log.countBytes(0, discardableIndex) - retainedBytes; excessBytes > retainedBytes/discardStepCount {
 		n.log.discardThrough(min(discardableIndex, n.log.findIndexWithinBytes(n.log.baseIndex, excessBytes)))
+	}
+	// The outstanding write and the queued messages may refer to discarded entries.
+	if len(n.entryBuffer) == 0 {
+		n.log.arena.releaseThrough(min(n.log.baseIndex, n.storage.savedIndex))
 	}
 }
 

@@ -27,6 +27,8 @@ type proposalState struct {
 	lastSequence uint64
 	// unaccepted holds entries whose Index is the sequence number.
 	unaccepted []Entry
+	// arena holds the data of unaccepted. The log copies it.
+	arena dataArena
 	// proposeTimes has one element for each of unaccepted.
 	proposeTimes   []time.Duration
 	forwardedCount int
@@ -54,7 +56,7 @@ func (n *Node) CanPropose() bool { return n.isVerified && n.leaderID != 0 }
 func (n *Node) Propose(entryType EntryType, payload []byte) ProposalID {
 	p := &n.proposals
 	p.lastSequence++
-	data := make([]byte, 0, proposalHeaderBytes+len(payload))
+	data := p.arena.allocateData(p.lastSequence, proposalHeaderBytes+len(payload))
 	data = append(data, n.config.Incarnation[:]...)
 	data = binary.LittleEndian.AppendUint64(data, p.lastSequence)
 	if len(p.unaccepted) == 0 {
@@ -188,6 +190,7 @@ func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
 		count++
 	}
 	if count > 0 {
+		p.arena.releaseThrough(p.unaccepted[count-1].Index)
 		p.unaccepted, p.proposeTimes = slices.Delete(p.unaccepted, 0, count), slices.Delete(p.proposeTimes, 0, count)
 		p.forwardedCount = max(p.forwardedCount-count, 0)
 		p.progressTime = n.now.Boot

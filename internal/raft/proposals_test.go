@@ -14,7 +14,7 @@ func TestLargeProposalIsSentOnce(t *testing.T) {
 	sentBytes := 0
 	c.isDropped = func(m *Message) bool {
 		if len(m.Proposals) > 0 {
-			queue, sentBytes = append(queue, m.Clone()), sentBytes+m.CountDataBytes()
+			queue, sentBytes = append(queue, follower.RetainMessage(m)), sentBytes+m.CountDataBytes()
 		}
 		return len(m.Proposals) > 0
 	}

@@ -59,7 +59,7 @@ func (n *Node) sendAfterSave(m Message) {
 }
 
 // TakeWrite returns the next write, unless one is outstanding or nothing has changed.
-// Its Entries reuse the capacity of buffer.
+// Its Entries reuse the capacity of buffer, and their data is valid until ReportSaved.
 func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 	s := &n.storage
 	if s.isWriting || (!s.isDirty && s.issuedIndex == n.log.lastIndex) {

@@ -146,7 +146,7 @@ func (c *consensusStage) sendMessages() {
 	for index := range messages {
 		message := &messages[index]
 		if dataBytes := message.CountDataBytes(); dataBytes >= minBackgroundBytes {
-			c.config.Transport.SendInBackground(message.To, dataBytes, message.MayCompress, message.Clone().EncodeParts)
+			c.config.Transport.SendInBackground(message.To, dataBytes, message.MayCompress, c.node.RetainMessage(message).EncodeParts)
 			continue
 		}
 		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -102,7 +103,7 @@ type frameReader struct {
 	// payload is nil until the header is complete. offset is the filled length of the current one of the two.
 	payload      []byte
 	offset       int
-	shortPayload [raft.MinSharedDataBytes - 1]byte
+	shortPayload []byte
 }
 
 func (r *frameReader) fillBuffer(buffer []byte) error {
@@ -130,7 +131,9 @@ func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
 		if length > maxBytes {
 			return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
 		}
-		if length <= len(r.shortPayload) {
+		if length < raft.MinSharedDataBytes {
+			// The capacity is at least 1, because payload must not be nil.
+			r.shortPayload = slices.Grow(r.shortPayload, length+1)
 			r.payload = r.shortPayload[:length]
 		} else {
 			r.payload = make([]byte, length)
