@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,7 @@ import (
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
@@ -58,6 +60,8 @@ type server struct {
 	healthServer *listener.HealthServer
 	transport    *peer.Transport
 	replica      *replica.Replica
+	// store is that of replica, or nil until it is open.
+	store atomic.Pointer[mvcc.Store]
 	// membershipRecord belongs to the consensus stage once the replica is open.
 	membershipRecord membershipRecord
 	// syncLatency exists before the replica that reports to it.
@@ -176,7 +180,7 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	s.reservation = s.reserveHeap()
 	memory.LimitHeap(config.getCollectorLimitBytes())
 	go memory.LimitGarbage(ctx, config.getCollectorTargetBytes(), config.getCollectorLimitBytes())
-	go memory.TuneCollector(ctx)
+	go memory.TuneCollectorForStore(ctx, s.getStoreBytes)
 	if config.QuotaBytes+config.HistoryBytes > maxEmptyReservationBytes {
 		go s.reservation.CollapseGrowth(ctx)
 	}
@@ -200,12 +204,21 @@ func (s *server) runMember(ctx context.Context) (err error) {
 	if err := s.checkSeeds(identity, s.replica.SummarizeLog().Membership); err != nil {
 		return errors.Join(err, s.replica.Close())
 	}
+	s.store.Store(s.replica.GetMachine().GetStore())
+	defer s.store.Store(nil)
 	go memory.PrefaultHeap(ctx, s.reservation, s.getUnusedHistoryBytes)
 	go s.detectErasedCluster(ctx, cancel)
 	if err := s.serveClients(ctx); err != nil || !errors.Is(context.Cause(ctx), errClusterErased) {
 		return recordDivergence(config.DataDirectory, err)
 	}
 	return cmp.Or(s.leaveErasedCluster(directory), errClusterErased)
+}
+
+func (s *server) getStoreBytes() int64 {
+	if store := s.store.Load(); store != nil {
+		return store.GetSizes().AllocatedBytes
+	}
+	return 0
 }
 
 func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {

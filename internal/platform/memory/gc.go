@@ -73,17 +73,24 @@ func computeHeapLimit(neededBytes, appliedBytes, targetBytes, maxBytes int64) in
 // TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
 // of 100% would double a large store's memory, and collect a small one many times a second.
 // Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides these rules.
-func TuneCollector(ctx context.Context) {
+func TuneCollector(ctx context.Context) { TuneCollectorForStore(ctx, func() int64 { return 0 }) }
+
+// TuneCollectorForStore is TuneCollector for a process whose store references getStoreBytes. The growth of that store
+// is no garbage, so it does not count toward the next cycle (journal/collector-cycles.md).
+func TuneCollectorForStore(ctx context.Context, getStoreBytes func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	var peakScannedBytes uint64
+	var growth storeGrowth
 	for appliedPercent := 0; ; {
 		metrics.Read(samples)
 		peakScannedBytes = max(peakScannedBytes, samples[1].Value.Uint64())
+		storeGrowthBytes := growth.recordSample(heapSample{samples[2].Value.Uint64(), int64(samples[3].Value.Uint64()), getStoreBytes()})
+		percent := computeGrowthPercent(samples[0].Value.Uint64(), peakScannedBytes) + int(100*storeGrowthBytes/max(samples[0].Value.Uint64(), minHeapBytes))
 		// SetGCPercent stops the world, so small differences are ignored.
-		if percent := computeGrowthPercent(samples[0].Value.Uint64(), peakScannedBytes); 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
+		if 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
@@ -91,6 +98,28 @@ func TuneCollector(ctx context.Context) {
 			return
 		}
 	}
+}
+
+type heapSample struct {
+	cycleCount uint64
+	// allocatedBytes is the total of all allocations so far.
+	allocatedBytes, storeBytes int64
+}
+
+// storeGrowth measures the change of a store's size since the latest cycle.
+type storeGrowth struct {
+	previous  heapSample
+	byteCount int64
+}
+
+func (g *storeGrowth) recordSample(sample heapSample) (growthBytes uint64) {
+	// A restored store appears at once, but earlier cycles have already counted most of it as live.
+	g.byteCount += min(sample.storeBytes-g.previous.storeBytes, sample.allocatedBytes-g.previous.allocatedBytes)
+	if sample.cycleCount != g.previous.cycleCount {
+		g.byteCount = 0
+	}
+	g.previous = sample
+	return uint64(max(g.byteCount, 0))
 }
 
 func computeGrowthPercent(liveBytes, scannedBytes uint64) int {

@@ -19,6 +19,26 @@ func TestComputeGrowthPercent(t *testing.T) {
 	}
 }
 
+func TestStoreGrowthCountsOnlyMemoryThatIsNewAndReferenced(t *testing.T) {
+	var growth storeGrowth
+	for _, step := range []struct {
+		name     string
+		sample   heapSample
+		expected uint64
+	}{
+		{"growth", heapSample{0, 100, 60}, 60},
+		{"partial release", heapSample{0, 110, 40}, 40},
+		{"cycle", heapSample{1, 150, 70}, 0},
+		{"release", heapSample{1, 150, 20}, 0},
+		{"growth to the size at the cycle", heapSample{1, 200, 70}, 0},
+		{"restore", heapSample{1, 205, 9000}, 5},
+	} {
+		if actual := growth.recordSample(step.sample); actual != step.expected {
+			t.Errorf("after the %s, the growth is %d, expected %d", step.name, actual, step.expected)
+		}
+	}
+}
+
 func TestComputePrefaultEnd(t *testing.T) {
 	for _, test := range []struct{ offsetMiB, heapMiB, growthMiB, expectedMiB, endMiB int }{
 		{3000, 3000, 20, 4200, 3040}, {4190, 3000, 20, 4200, 4200}, {140, 100, 20, 1400, 150}, {100, 100, 4, 1400, 100},
