@@ -29,6 +29,8 @@ type pipeline struct {
 	writeSpacing atomic.Int64
 	// commandCount counts applied commands, from which Run chooses the schedule.
 	commandCount atomic.Int64
+	// barrierCount is the total of the read barriers, from which Run chooses the placement.
+	barrierCount atomic.Int64
 
 	inbox          inbox
 	admission      admissionQueue

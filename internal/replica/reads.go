@@ -100,6 +100,7 @@ func (r *Replica) HasBarrierWithin(maxAge time.Duration) bool {
 // requestReadIndex assigns arrivals to a request that is not yet sent.
 func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, now, deadline time.Duration) {
 	node, reads := c.node, &c.reads
+	c.barrierCount.Add(int64(len(arrivals)))
 	for _, waiter := range arrivals {
 		reads.pending = append(reads.pending, pendingRead{waiter, deadline, reads.lastSequence + 1})
 	}

@@ -40,6 +40,8 @@ type Replica struct {
 	recoveredCommitIndex uint64
 	// isApplyBusy selects the cores of the loops of Run.
 	isApplyBusy atomic.Bool
+	// congestionPercent lengthens the cycle of Run: see stepLoad.
+	congestionPercent atomic.Int64
 }
 
 // newReplica connects the stages. The caller restores their state.

@@ -34,6 +34,8 @@ const (
 	// openLoopWriteSpacing lets about two cycles share a WAL sync under such a load, if it is open-loop. Reads wait for
 	// no sync, but for the core that it uses (journal/where-the-time-goes-one-machine.md).
 	openLoopWriteSpacing = time.Millisecond
+	// congestedWriteSpacing is the spacing at the highest congestion of stepLoad.
+	congestedWriteSpacing = 1500 * time.Microsecond
 )
 
 // minStall exceeds a consensus step with its paced sleep, and a time slice of another thread.
@@ -60,11 +62,12 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 			if stage == StageStorage || stage == StageApply {
 				loop = threads.BindService()
 			}
-			load := stepLoad{getPollerCPUTime: threads.GetPollerCPUTime}
+			load := stepLoad{getTotals: func() loadTotals { return loadTotals{loop.GetCPUTimes(), r.barrierCount.Load()} }}
 			for startTime := clock.ReadMonotonic(); r.Step(stage) == nil; startTime = clock.ReadMonotonic() {
 				now := clock.ReadMonotonic()
 				if stage == StageApply && load.recordStep(startTime, now) {
 					r.isApplyBusy.Store(load.isBusy)
+					r.congestionPercent.Store(load.congestionPercent)
 				}
 				loop.YieldIfDue(now)
 				loop.SetPlacement(r.selectPlacement(stage))
@@ -116,14 +119,18 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 		r.SetSchedule(schedule)
 		interval := pacer.GetInterval(minPacedInterval)
 		var readSpacing, writeSpacing time.Duration
-		if isPaced && pacer.IsOpenLoop() {
+		switch congestionPercent := time.Duration(r.congestionPercent.Load()); {
+		case isPaced && pacer.IsOpenLoop():
 			// A longer cycle costs these clients no throughput (journal/replica-cpu.md).
 			interval = eventloop.MaxOpenLoopInterval
-			// The margin lets each of the leader's messages start a request, although they arrive unevenly.
-			readSpacing = interval * 3 / 4
+			readSpacing = computeReadSpacing(interval)
 			if pacer.GetEventsPerSecond() >= pacedCommandsPerSecond {
 				writeSpacing = openLoopWriteSpacing
 			}
+		case isPaced && congestionPercent > 0:
+			// Fewer messages and syncs leave apply more of the core (journal/shared-service-core.md).
+			interval += (eventloop.MaxOpenLoopInterval - interval) * congestionPercent / 100
+			readSpacing, writeSpacing = computeReadSpacing(interval), congestedWriteSpacing*congestionPercent/100
 		}
 		r.setSpacing(&r.readSpacing, readSpacing)
 		r.setSpacing(&r.writeSpacing, writeSpacing)
@@ -154,6 +161,9 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 		signal.Take()
 	}
 }
+
+// computeReadSpacing has a margin that lets each of the leader's messages start a request, although they arrive unevenly.
+func computeReadSpacing(interval time.Duration) time.Duration { return interval * 3 / 4 }
 
 func (r *Replica) selectPlacement(stage Stage) eventloop.Placement {
 	switch {

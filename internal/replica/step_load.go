@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"quorate/internal/platform/eventloop"
+)
 
 const (
 	// loadWindow is long enough that a short stall does not count as load.
@@ -13,13 +17,30 @@ const (
 	maxBusyPercent = 70
 )
 
-// stepLoad measures the share of the time that one loop spends in its steps.
+// A replica with one service core and frequent reads first makes room on that core with a longer cycle, because every
+// read would wait for a consensus loop that shares a poller's core (journal/shared-service-core.md).
+const (
+	minBarriersPerSecond = 1000
+	// The congestion rises from 0 to 100% between these loads of the service core.
+	minCongestedPercent, maxCongestedPercent = 50, 70
+	// Apply gets that core only above saturatedPercent, and only if the pollers' cores would be less busy than it is.
+	saturatedPercent = 90
+)
+
+// loadTotals are running totals.
+type loadTotals struct {
+	eventloop.CPUTimes
+	barrierCount int64
+}
+
+// stepLoad selects the placement and the congestion from the share of the time that apply spends in its steps.
 type stepLoad struct {
 	isBusy                    bool
+	congestionPercent         int64
 	windowStartTime, busyTime time.Duration
-	// pollerCPUTime is the result of getPollerCPUTime at windowStartTime.
-	getPollerCPUTime func() time.Duration
-	pollerCPUTime    time.Duration
+	// totals is the result of getTotals at windowStartTime.
+	getTotals func() loadTotals
+	totals    loadTotals
 }
 
 func (l *stepLoad) recordStep(startTime, endTime time.Duration) (isWindowComplete bool) {
@@ -28,12 +49,21 @@ func (l *stepLoad) recordStep(startTime, endTime time.Duration) (isWindowComplet
 	if elapsed < loadWindow {
 		return false
 	}
-	percent := 100 * l.busyTime / elapsed
-	previousCPUTime := l.pollerCPUTime
-	l.pollerCPUTime = l.getPollerCPUTime()
-	minPercent := min(max(100*(l.pollerCPUTime-previousCPUTime)/elapsed, busyPercent), maxBusyPercent)
+	previous := l.totals
+	l.totals = l.getTotals()
+	percent, pollerPercent := 100*l.busyTime/elapsed, 100*(l.totals.Poller-previous.Poller)/elapsed
+	minPercent := min(max(pollerPercent, busyPercent), maxBusyPercent)
 	l.isBusy = percent >= minPercent || (l.isBusy && percent >= minPercent/2)
-	l.windowStartTime = endTime
-	l.busyTime = 0
+
+	var congestionPercent int64
+	displacedTime := l.totals.Displaced - previous.Displaced
+	if displacedTime > 0 && float64(l.totals.barrierCount-previous.barrierCount) >= minBarriersPerSecond*elapsed.Seconds() {
+		servicePercent := 100 * (l.totals.Service - previous.Service) / elapsed
+		l.isBusy = l.isBusy && servicePercent > max(pollerPercent+100*displacedTime/elapsed, saturatedPercent)
+		congestionPercent = min(max(100*int64(servicePercent-minCongestedPercent)/(maxCongestedPercent-minCongestedPercent), 0), 100)
+	}
+	// The congestion lowers the load, so it would oscillate without the average.
+	l.congestionPercent = (l.congestionPercent + congestionPercent) / 2
+	l.windowStartTime, l.busyTime = endTime, 0
 	return true
 }

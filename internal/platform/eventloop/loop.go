@@ -27,6 +27,8 @@ type Loop struct {
 	nextYieldTime time.Duration
 	// lockCPUTime is the CPU time of the thread when the loop locked it.
 	lockCPUTime time.Duration
+	// cpuTime is the loop's total on its own threads, up to the latest yield.
+	cpuTime time.Duration
 	// A loop that parks has no thread of its own.
 	isParking   bool
 	epollWaiter *epollWaiter
@@ -58,8 +60,10 @@ func (l *Loop) YieldIfDue(now time.Duration) {
 	if l.cores != nil {
 		cpuTime := clock.ReadThreadCPUTime() - l.lockCPUTime
 		l.threads.recordUsage(now, cpuTime)
-		if l.isPoller {
+		if l.cpuTime += cpuTime; l.isPoller {
 			l.threads.pollerCPUTime.Add(int64(cpuTime))
+		} else {
+			l.threads.serviceCPUTime.Add(int64(cpuTime))
 		}
 		// A locked goroutine would be handed back by a second thread.
 		runtime.UnlockOSThread()

@@ -59,6 +59,7 @@ type Threads struct {
 	spareCore         atomic.Int64
 	unrecordedCPUTime atomic.Int64
 	pollerCPUTime     atomic.Int64
+	serviceCPUTime    atomic.Int64
 	// openLoopTime and closedLoopTime are those of recent calls of RecordLoadKind.
 	openLoopTime, closedLoopTime atomic.Int64
 	isParking                    atomic.Bool
@@ -180,12 +181,25 @@ func (t *Threads) BindPoller(index int) *Loop {
 	return t.bindLoop(t.cores[index:index+1], true)
 }
 
-// GetPollerCPUTime returns the CPU time that the average poller has used on its own core. It is 0 without pinning.
-func (t *Threads) GetPollerCPUTime() time.Duration {
-	if t == nil {
-		return 0
+// CPUTimes are running totals. They are 0 without pinning.
+type CPUTimes struct {
+	// Poller is the time of the average poller, and Service that of all other loops.
+	Poller, Service time.Duration
+	// Displaced is the part of the service loops' time that a poller's core gets while one loop is OnExclusiveCore.
+	Displaced time.Duration
+}
+
+// GetCPUTimes returns the totals for l as the loop that may be OnExclusiveCore. Only its goroutine may call it.
+func (l *Loop) GetCPUTimes() (times CPUTimes) {
+	t := l.threads
+	if l.cores == nil {
+		return times
 	}
-	return time.Duration(t.pollerCPUTime.Load()) / time.Duration(t.pollerCount)
+	times.Poller, times.Service = time.Duration(t.pollerCPUTime.Load())/time.Duration(t.pollerCount), time.Duration(t.serviceCPUTime.Load())
+	if len(t.cores) == t.pollerCount+1 {
+		times.Displaced = (times.Service - l.cpuTime) / time.Duration(t.pollerCount)
+	}
+	return times
 }
 
 // BindService returns the Loop of the calling goroutine, on the service cores.
