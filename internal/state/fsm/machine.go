@@ -270,13 +270,11 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 				endCost = 0
 			}
 			c.ReleaseMemory()
-			if c.Kind != command.KindLeaseRenew {
-				m.publishTableBytes()
-			}
 			if receiveResult != nil {
 				receiveResult(result)
 			}
 		}
+		m.publishTableBytes()
 		m.leaseMutex.Unlock()
 	}
 }
