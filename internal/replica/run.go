@@ -119,7 +119,7 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 		r.SetSchedule(schedule)
 		interval := pacer.GetInterval(minPacedInterval)
 		var readSpacing, writeSpacing time.Duration
-		switch congestionPercent := time.Duration(r.congestionPercent.Load()); {
+		switch congestionPercent := r.congestionPercent.Load(); {
 		case isPaced && pacer.IsOpenLoop():
 			// A longer cycle costs these clients no throughput (journal/replica-cpu.md).
 			interval = eventloop.MaxOpenLoopInterval
@@ -129,8 +129,8 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 			}
 		case isPaced && congestionPercent > 0:
 			// Fewer messages and syncs leave apply more of the core (journal/shared-service-core.md).
-			interval += (eventloop.MaxOpenLoopInterval - interval) * congestionPercent / 100
-			readSpacing, writeSpacing = computeReadSpacing(interval), congestedWriteSpacing*congestionPercent/100
+			interval += (eventloop.MaxOpenLoopInterval - interval) * time.Duration(congestionPercent) / 100
+			readSpacing, writeSpacing = computeReadSpacing(interval), congestedWriteSpacing*time.Duration(congestionPercent)/100
 		}
 		r.setSpacing(&r.readSpacing, readSpacing)
 		r.setSpacing(&r.writeSpacing, writeSpacing)

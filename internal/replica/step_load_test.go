@@ -36,7 +36,7 @@ func TestStepLoadMustMatchBusyPollers(t *testing.T) {
 
 func TestStepLoadPrefersALongerCycleBesideReads(t *testing.T) {
 	for name, test := range map[string]struct {
-		pollerPercent, applyPercent, otherPercent time.Duration
+		pollerPercent, applyPercent, otherPercent int
 		barrierCount                              int64
 		isBusy                                    bool
 		congestionPercent                         int64
@@ -50,12 +50,12 @@ func TestStepLoadPrefersALongerCycleBesideReads(t *testing.T) {
 		var totals loadTotals
 		load := stepLoad{getTotals: func() loadTotals { return totals }}
 		for endTime := loadWindow; endTime <= 10*loadWindow; endTime += loadWindow {
-			totals.Poller += loadWindow * test.pollerPercent / 100
-			totals.Service += loadWindow * (test.applyPercent + test.otherPercent) / 100
-			totals.Displaced += loadWindow * test.otherPercent / 200
+			totals.Poller += loadWindow * time.Duration(test.pollerPercent) / 100
+			totals.Service += loadWindow * time.Duration(test.applyPercent + test.otherPercent) / 100
+			totals.Displaced += loadWindow * time.Duration(test.otherPercent) / 200
 			totals.barrierCount += test.barrierCount
 			// The steps of apply include the time of the loops that preempt it.
-			load.recordStep(endTime-loadWindow*(test.applyPercent+test.otherPercent)/100, endTime)
+			load.recordStep(endTime-loadWindow*time.Duration(test.applyPercent+test.otherPercent)/100, endTime)
 		}
 		if load.isBusy != test.isBusy || load.congestionPercent != test.congestionPercent {
 			t.Errorf("%s: isBusy is %t and congestionPercent %d, expected %t and %d", name, load.isBusy, load.congestionPercent, test.isBusy, test.congestionPercent)

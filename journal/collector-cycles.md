@@ -1,0 +1,39 @@
+# Fewer collections
+
+## Problem
+
+At `fleet --client batch --rate 5` with 2 GB, each replica collected every 20 to 25 s. Marking takes about 50 ms on three cores that are 80% busy, and each second with a cycle had a read p99 of 45 to 70 ms.
+With five replicas that is about 1% of all reads, which is all that the objective allows.
+
+| Allocation of one of two replicas | Share |
+|---|---|
+| The log's copies of short entries | 27% |
+| Proposals, and frames from 4 KiB | 15% and 2% |
+| Slabs and events | 23% and 8% |
+| Stored outcomes | 4% |
+| Pollers and TLS | About 15% |
+
+## Changes
+
+Two replicas with 2 GB each applied 210,000 writes a second for 70 s, on two cores each (`fleet --client batch --scale 0.4 --data-scale 1 --rate 11 --read-factor 0.02`). One run of each build.
+
+| Build | Seconds between cycles | Resident MiB |
+|---|---|---|
+| `c677ac27` | 25, 25, 21, 23, 26 | 4,040 |
+| The log and the proposals reuse their chunks | 41, 45 | 4,068 |
+| And the store's growth does not count toward a cycle | 47, 70 | 4,119 |
+
+**Reuse** had been [left out for its risk](lock-latency.md#2-the-collector). Only four holders of an entry's data outlive a consensus step:
+
+| Holder | Protection |
+|---|---|
+| Apply | A chunk is released only below the log's base, which is applied. The state machine keeps no part of a command, because a compressed entry already lives in a reused buffer. Its tests pass when each command is overwritten after `Apply` |
+| The outstanding WAL write | The chunk must also be below the saved index. The base alone is not enough: the log discards what has only been issued |
+| A large message that is encoded in the background | `RetainMessage` marks the chunks as shared, and those are left to the collector |
+| An archiver's or standby's read | The same, so a replica that feeds one reuses no chunk of the log |
+
+Copying for the last two would have moved work of up to 1 MiB per peer onto the consensus core. `TestHeldEntryDataIsNotReused` failed with each protection removed, and the simulator's small logs reuse chunks of 512 bytes.
+Entries and frames are now copied up to 32 KiB instead of 4, because the frames of a longer cycle exceed 4 KiB.
+
+**The store's growth** is not garbage. The heap's goal is now the live heap of the last cycle, plus that growth, plus the same headroom as before. The peak with a full history is unchanged, and so is the rate of cycles then:
+this change helps only while the history fills, which takes about two minutes at that rate, or while the data grows.
