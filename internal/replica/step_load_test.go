@@ -51,7 +51,7 @@ func TestStepLoadPrefersALongerCycleBesideReads(t *testing.T) {
 		load := stepLoad{getTotals: func() loadTotals { return totals }}
 		for endTime := loadWindow; endTime <= 10*loadWindow; endTime += loadWindow {
 			totals.Poller += loadWindow * time.Duration(test.pollerPercent) / 100
-			totals.Service += loadWindow * time.Duration(test.applyPercent + test.otherPercent) / 100
+			totals.Service += loadWindow * time.Duration(test.applyPercent+test.otherPercent) / 100
 			totals.Displaced += loadWindow * time.Duration(test.otherPercent) / 200
 			totals.barrierCount += test.barrierCount
 			// The steps of apply include the time of the loops that preempt it.

@@ -204,7 +204,8 @@ func (u *Unpacker) unpackKind(c *Decoded) {
 	if c.Kind = KindPut; packed&isDeleteFlag != 0 {
 		c.Kind = KindDelete
 	}
-	c.Condition = Condition{c.Kind, packed >> 2 & 7, packed & 3, packed&readsOnFailureFlag != 0, int64(u.ReadVarint())}
+	number := int64(u.ReadVarint())
+	c.Condition = Condition{c.Kind, packed >> 2 & 7, packed & 3, packed&readsOnFailureFlag != 0, number}
 }
 
 func (u *Unpacker) unpackFields(c *Decoded, flags byte) {

@@ -65,7 +65,9 @@ func hasReadResult(kind command.Kind, response []byte) bool {
 		return true
 	}
 	const previousOfPutTag, listTag = 2<<3 | wire.BytesType, 3<<3 | wire.BytesType
-	for reader := wire.NewReader(response); reader.Next(); {
+	// A variable of the loop would be copied in each iteration, which took 4% of apply.
+	reader := wire.NewReader(response)
+	for reader.Next() {
 		if (kind == command.KindPut && reader.Tag == previousOfPutTag) ||
 			(reader.Tag == listTag && (kind == command.KindDelete || (kind == command.KindTxn && hasOperationReadResult(reader.Bytes)))) {
 			return true

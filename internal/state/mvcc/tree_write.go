@@ -178,14 +178,18 @@ func (s *state) updateTreeCounts(id KeyID, key []byte, delta int64, sequence uin
 // findPath appends the nodes from the root to the leaf of key to the empty path. It first tries the child indexes
 // that are the digits of *hint, which may have any value. If key is not within the bounds of that leaf, it searches and sets *hint.
 func (s *state) findPath(path []*node, key []byte, hint *uint32) []*node {
-	var bounds keyRange
+	var start, end []byte
 	n := s.root.Load()
 	for digits := *hint; !n.isLeaf(); digits /= branchCapacity {
 		b := n.branch.Load()
 		index := min(int(digits%branchCapacity), len(b.children)-1)
-		path, bounds, n = append(path, n), b.getBounds(index, index, bounds.end), b.children[index].node
+		// getBounds would return both through memory.
+		if start = b.children[index].lowerBound; index+1 < len(b.children) {
+			end = b.children[index+1].lowerBound
+		}
+		path, n = append(path, n), b.children[index].node
 	}
-	if bounds.containsKey(key) {
+	if (keyRange{start, end}).containsKey(key) {
 		return append(path, n)
 	}
 	path, n, *hint = path[:0], s.root.Load(), 0
