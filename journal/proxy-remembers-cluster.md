@@ -32,6 +32,7 @@ A tester (a model) that wrote none of the code showed the first four, and found 
 | A restarted host refused its only running rack proxy after a restore | A rack without a file, or after two restores, reports no move from the host's cluster | Without `--cluster-id`, a starting host follows a proxy of a restored cluster if all other addresses are gone |
 | The image did not start as another user | An unwritable explicit directory was fatal | It is a warning, unless the directory cannot be created |
 | A restart forgot a move to the standby site | The site was not saved | It is saved. Otherwise the third fix would accept the first site's former cluster when that returns |
+| Another user's file at the fallback path stopped every start (shown by a later tester, a model) | Its owner was an error, also beside an intact durable file | It counts as absent (`TestFallbackFileOfOtherUserIsIgnored`) |
 | Any change of `--endpoints` forgot that move | It could have been a swap of the lists, and only one list was saved | Both are saved. The site stays while `--standby-endpoints` keeps one of its addresses, and `--endpoints` gets none of them |
 
 A host still waits if its other rack proxy is frozen, or if it has `--cluster-id`: the running rack could belong to a copy, beside the real cluster.

@@ -82,6 +82,20 @@ func TestClusterOutlastsUnwritableStateDirectory(t *testing.T) {
 	f.requireSavedCluster(3)
 }
 
+func TestFallbackFileOfOtherUserIsIgnored(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	f := newStateFixture(t)
+	testutil.RequireNoError(t, writeStateFile(f.getPaths().volatilePath, savedState{clusterIDs: clusterIDs{ClusterID: 2}}))
+	testutil.RequireNoError(t, os.Chown(f.getPaths().volatilePath, 65534, 65534))
+	f.requireSavedCluster(0)
+	m := f.loadMemory()
+	m.acquireFiles()
+	recordCluster(m, route.Options{ClusterID: 1})
+	f.requireSavedCluster(1)
+}
+
 func TestUnwritableStateDirectoryIsUsedForReading(t *testing.T) {
 	// Not even root can create a file in /proc.
 	for _, directory := range []string{"", "/proc"} {

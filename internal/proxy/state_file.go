@@ -73,14 +73,26 @@ func (c *Config) getStatePaths(address net.Addr) statePaths {
 
 // readState returns the newer state and the path of its file. The state is zero if neither file exists.
 func (p statePaths) readState() (state savedState, path string, err error) {
-	if state, err = readStateFile(p.volatilePath); err != nil || state.ClusterID != 0 {
-		return state, p.volatilePath, err
+	if p.hasVolatileFile() {
+		if state, err = readStateFile(p.volatilePath); err != nil || state.ClusterID != 0 {
+			return state, p.volatilePath, err
+		}
 	}
 	if isClosedToUser(filepath.Dir(p.durablePath)) {
 		return state, p.durablePath, nil
 	}
 	state, err = readStateFile(p.durablePath)
 	return state, p.durablePath, err
+}
+
+// hasVolatileFile ignores another user's file, which anyone can create in /dev/shm, but not in place of this user's.
+func (p statePaths) hasVolatileFile() bool {
+	info, err := os.Lstat(p.volatilePath)
+	return err == nil && hasTrustedOwner(info)
+}
+
+func hasTrustedOwner(info fs.FileInfo) bool {
+	return getOwner(info) == os.Geteuid() || getOwner(info) == 0
 }
 
 // isClosedToUser reports whether other users' permissions keep this one from directory, which thus has no file of its own.
@@ -99,7 +111,7 @@ func (p statePaths) writeDurableState(state savedState) error {
 	if err := writeStateFile(p.durablePath, state); err != nil {
 		return err
 	}
-	if _, err := os.Lstat(p.volatilePath); err == nil {
+	if p.hasVolatileFile() {
 		return os.Remove(p.volatilePath)
 	}
 	return nil
@@ -113,9 +125,8 @@ func readStateFile(path string) (state savedState, err error) {
 	} else if err != nil {
 		return state, err
 	}
-	// Every user can create the file in /dev/shm.
-	if owner := getOwner(info); owner != os.Geteuid() && owner != 0 {
-		return state, fmt.Errorf("the file has owner %d, expected %d", owner, os.Geteuid())
+	if !hasTrustedOwner(info) {
+		return state, fmt.Errorf("the file has owner %d, expected %d", getOwner(info), os.Geteuid())
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
