@@ -10,4 +10,7 @@
 
 **Cost.** A restore to a time or a revision loads a second base, and replays up to `--base-interval` more. It holds one state at a time.
 
+Another tester (a model) showed that a last state of 700 MiB thus raised the peak of a small restore from 55 to 978 MiB, so a state that does not fit blocked the way back from it.
+Skipping the end whenever `--restore-delay` is given would silently undo [revocations](restore-later-revocations.md), and every restore of Kubernetes has that flag. So `--skip-end` is separate (`TestRestoreCanSkipEndOfArchive`).
+
 **Test.** `TestRestoreDelayCoversHoldersAfterRestorePoint`.

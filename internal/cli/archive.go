@@ -144,11 +144,15 @@ func newArchiveRestoreCommand() *cobra.Command {
 	var point archive.RestorePoint
 	command.Flags().Int64Var(&point.Revision, "to-revision", 0, "restore the state of this revision (default: the end)")
 	command.Flags().Var(instantFlag{&point.Time}, "to-time", "restore the state of this time (RFC 3339) or age (10m)")
+	skipsEnd := command.Flags().Bool("skip-end", false, "do not load the archive's last state for its revocations and lock holders; needs --restore-delay")
 	options := addRestoreFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("to-revision") && (point.Revision <= 0 || !point.Time.IsZero()) {
 			return fmt.Errorf("--to-revision is %d, expected a positive revision without --to-time", point.Revision)
+		}
+		if *skipsEnd && (point == archive.RestorePoint{} || options.restoreDelay == nil) {
+			return fmt.Errorf("--skip-end needs --to-time or --to-revision, and the lock holders' longest TTL as --%s", restoreDelayFlag)
 		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
 			source, err := location.openArchive(command.Context())
@@ -156,7 +160,8 @@ func newArchiveRestoreCommand() *cobra.Command {
 				return nil, err
 			}
 			var final archive.FinalState
-			if point != (archive.RestorePoint{}) {
+			if point != (archive.RestorePoint{}) && !*skipsEnd {
+				fmt.Fprintln(command.ErrOrStderr(), "loading the archive's last state for its revocations and lock holders; --skip-end omits that")
 				if final, err = source.ReadFinalState(command.Context()); err != nil {
 					return nil, fmt.Errorf("find the lock holders' TTLs and the revocations at the archive's end: %w", err)
 				}

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,6 +34,27 @@ func TestRestoreToRevisionKeepsLaterRevocations(t *testing.T) {
 	c.StartAll()
 	if output := testutil.RequireResult(c.RunQuorate("revoke", "list"))(t); !strings.Contains(output, "host17") {
 		t.Errorf("the revocations are %q, expected host17", output)
+	}
+}
+
+func TestRestoreCanSkipEndOfArchive(t *testing.T) {
+	t.Parallel()
+	c, location := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	archiver := startArchiver(t, c, location)
+	waitUntilArchived(t, c, location)
+	revision := strconv.FormatInt(putAndArchive(t, c, location, "before"), 10)
+	putAndArchive(t, c, location, "after")
+	putAndArchive(t, c, location, "last")
+	archiver.Stop()
+	// Reading a directory is an error of the store, so only a restore that does not reach it succeeds.
+	lastPath := slices.Max(listObjects(t, location, "log"))
+	testutil.RequireNoError(t, errors.Join(os.Remove(lastPath), os.Mkdir(lastPath, 0o700)))
+	_, err := restoreKeys(t, location, "--to-revision", revision, "--restore-delay", "30s")
+	requireErrorText(t, err, "at the archive's end")
+	_, err = restoreKeys(t, location, "--to-revision", revision, "--skip-end")
+	requireErrorText(t, err, "--restore-delay")
+	if keys := testutil.RequireResult(restoreKeys(t, location, "--to-revision", revision, "--restore-delay", "30s", "--skip-end"))(t); len(keys) != 1 {
+		t.Errorf("keys are %v, expected only the first", keys)
 	}
 }
 
