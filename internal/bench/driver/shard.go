@@ -61,6 +61,16 @@ type TimerFunc func(scheduledTime time.Duration)
 // HandleTimer calls f.
 func (f TimerFunc) HandleTimer(scheduledTime time.Duration) { f(scheduledTime) }
 
+// arrivalProcess is a Poisson process. Its times depend only on its own random
+// source, so a seed fixes the schedule whatever the server does.
+type arrivalProcess struct {
+	send           func(scheduledTime time.Duration, random *rand.Rand)
+	random         *rand.Rand
+	meanInterval   float64
+	nextTime       time.Duration
+	maxOutstanding int
+}
+
 // RunFunction runs function as a callback of the shard, and sends what it queued.
 func (s *Shard) RunFunction(function func()) {
 	var flushQueue rpc.FlushQueue
@@ -83,6 +93,28 @@ func (s *Shard) unlockShard() {
 func (s *Shard) ScheduleTimer(dueTime time.Duration, timer Timer) {
 	s.timers = append(s.timers, scheduledTimer{dueTime, timer})
 	heap.Fix(&s.timers, len(s.timers)-1)
+}
+
+// StartArrivals calls send at exponentially distributed intervals, ratePerSecond
+// times a second on average, until the load ends. send must draw every choice from random.
+func (s *Shard) StartArrivals(ratePerSecond float64, send func(scheduledTime time.Duration, random *rand.Rand)) {
+	if ratePerSecond <= 0 {
+		return
+	}
+	const minOutstandingLimit = 1000
+	maxOutstanding := max(minOutstandingLimit, int(2*ratePerSecond))
+	if limit := s.Run.Options.MaxOutstanding; limit > 0 {
+		maxOutstanding = max(1, limit/len(s.Run.Shards))
+	}
+	s.arrivals = arrivalProcess{
+		send: send, random: s.Run.newRandom(s.Index, arrivalStream), nextTime: s.Now,
+		meanInterval: float64(time.Second) / ratePerSecond, maxOutstanding: maxOutstanding,
+	}
+	s.arrivals.drawNextArrival()
+}
+
+func (a *arrivalProcess) drawNextArrival() {
+	a.nextTime += time.Duration(a.random.ExpFloat64() * a.meanInterval)
 }
 
 // AddOutstanding changes the amount of work that the drain waits for.

@@ -45,18 +45,7 @@ type fleet struct {
 
 type operation struct {
 	ratePerSecond float64
-	draw          func(*fleetShard, *arrival, *rand.Rand)
-	send          func(shard *fleetShard, drawn *arrival, scheduledTime time.Duration)
-}
-
-// arrival holds the random choices of one operation. Each kind sets only the fields that it uses.
-type arrival struct {
-	// operation is nil if rounding left the draw beyond the last rate.
-	operation    *operation
-	keys         *driver.KeySet
-	index, count int
-	workerIndex  int
-	holdTime     time.Duration
+	send          func(shard *fleetShard, scheduledTime time.Duration, random *rand.Rand)
 }
 
 // GetHostCount implements driver.Workload.
@@ -135,14 +124,14 @@ func newFleet(config Config, run *driver.Run) *fleet {
 
 	load := config.Scale * config.Rate
 	f.operations = []operation{
-		{baseReadRate * load * config.ReadFactor, (*fleetShard).drawRead, (*fleetShard).sendRead},
-		{(baseColdLockRate + baseHotLockRate) * load, (*fleetShard).drawLockAttempt, (*fleetShard).sendLockAttempt},
-		{baseHostPutRate * load, newConfigPutDrawer(f.configs[hostClass]), (*fleetShard).sendPut},
-		{baseRecordPutRate * load * config.RewriteFactor, (*fleetShard).drawRecordPut, (*fleetShard).sendPut},
-		{basePoolPutRate * load, newConfigPutDrawer(f.configs[poolClass]), (*fleetShard).sendPut},
-		{config.ChurnRate * config.Scale, (*fleetShard).drawWorker, (*fleetShard).replaceWorker},
+		{baseReadRate * load * config.ReadFactor, (*fleetShard).sendRead},
+		{(baseColdLockRate + baseHotLockRate) * load, (*fleetShard).sendLockAttempt},
+		{baseHostPutRate * load, newConfigPutSender(f.configs[hostClass])},
+		{baseRecordPutRate * load * config.RewriteFactor, (*fleetShard).sendRecordPut},
+		{basePoolPutRate * load, newConfigPutSender(f.configs[poolClass])},
+		{config.ChurnRate * config.Scale, (*fleetShard).replaceWorker},
 		// The fan-out of a global put grows with the scale, so its rate does not.
-		{baseGlobalPutRate * config.Rate, newConfigPutDrawer(f.configs[globalClass]), (*fleetShard).sendPut},
+		{baseGlobalPutRate * config.Rate, newConfigPutSender(f.configs[globalClass])},
 	}
 	for _, operation := range f.operations {
 		f.totalRate += operation.ratePerSecond

@@ -41,6 +41,5 @@ func (s *fleetShard) loseHosts() (abandoned []*lease) {
 		lost.link.Close()
 	}
 	s.workers = slices.Clip(s.workers[:survivorCount])
-	s.lastWorkerIndex = 0
 	return abandoned
 }

@@ -44,22 +44,18 @@ type lockAttemptState struct {
 	mayBeReleased bool
 }
 
-func (s *fleetShard) drawLockAttempt(drawn *arrival, random *rand.Rand) {
+func (s *fleetShard) sendLockAttempt(scheduledTime time.Duration, random *rand.Rand) {
 	f := s.fleet
-	drawn.holdTime = time.Duration(random.ExpFloat64() * float64(baseMeanHoldTime) / f.Rate)
-	if random.IntN(baseColdLockRate+baseHotLockRate) < baseHotLockRate {
-		drawn.index = random.IntN(f.hotLockCount)
-	} else {
-		drawn.index = f.hotLockCount + random.IntN(len(f.locks)-f.hotLockCount)
+	state := lockAttemptState{
+		shard: s, scheduledTime: scheduledTime,
+		holdTime: time.Duration(random.ExpFloat64() * float64(baseMeanHoldTime) / f.Rate),
 	}
-	f.prefetchKnowledge(f.lockKeys, drawn.index)
-	s.drawWorker(drawn, random)
-}
-
-func (s *fleetShard) sendLockAttempt(drawn *arrival, scheduledTime time.Duration) {
-	f := s.fleet
-	state := lockAttemptState{shard: s, scheduledTime: scheduledTime, holdTime: drawn.holdTime, lockIndex: drawn.index}
-	workerIndex := s.findWorker(drawn.workerIndex, func(w *worker) bool { return w.lease.state == leaseLive })
+	if random.IntN(baseColdLockRate+baseHotLockRate) < baseHotLockRate {
+		state.lockIndex = random.IntN(f.hotLockCount)
+	} else {
+		state.lockIndex = f.hotLockCount + random.IntN(len(f.locks)-f.hotLockCount)
+	}
+	workerIndex := s.drawWorker(random, func(w *worker) bool { return w.lease.state == leaseLive })
 	if workerIndex < 0 {
 		s.CountDrop(scheduledTime)
 		return

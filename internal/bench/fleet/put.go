@@ -7,19 +7,13 @@ import (
 	"quorate/internal/bench/driver"
 )
 
-func newConfigPutDrawer(keys *driver.KeySet) func(*fleetShard, *arrival, *rand.Rand) {
-	return func(s *fleetShard, drawn *arrival, random *rand.Rand) {
-		s.drawWorker(drawn, random)
-		drawn.keys, drawn.index = keys, random.IntN(keys.Count)
+func newConfigPutSender(keys *driver.KeySet) func(*fleetShard, time.Duration, *rand.Rand) {
+	return func(s *fleetShard, scheduledTime time.Duration, random *rand.Rand) {
+		s.drawLink(random).SendPut(keys, random.IntN(keys.Count), scheduledTime, nil)
 	}
 }
 
-// drawRecordPut rewrites records with the distribution of the reads, so that a stale read is likely to be noticed.
-func (s *fleetShard) drawRecordPut(drawn *arrival, random *rand.Rand) {
-	s.drawWorker(drawn, random)
-	drawn.keys, drawn.index = s.fleet.records, s.fleet.recordZipf.DrawScatteredIndex(random)
-}
-
-func (s *fleetShard) sendPut(drawn *arrival, scheduledTime time.Duration) {
-	s.workers[drawn.workerIndex].link.SendPut(drawn.keys, drawn.index, scheduledTime, nil)
+// sendRecordPut rewrites records with the distribution of the reads, so that a stale read is likely to be noticed.
+func (s *fleetShard) sendRecordPut(scheduledTime time.Duration, random *rand.Rand) {
+	s.drawLink(random).SendPut(s.fleet.records, s.fleet.recordZipf.DrawScatteredIndex(random), scheduledTime, nil)
 }

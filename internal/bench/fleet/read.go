@@ -3,12 +3,10 @@ package fleet
 import (
 	"math/rand/v2"
 	"time"
-	"unsafe"
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
-	"quorate/internal/platform/cacheline"
 )
 
 // knowledge is what the process knew about a key before a request was sent. The answer may not be older.
@@ -26,14 +24,6 @@ func (f *fleet) getKnowledge(keys *driver.KeySet, index int) knowledge {
 	return known
 }
 
-// prefetchKnowledge starts to load what getKnowledge reads. Other shards change it, and most records are in no cache.
-func (f *fleet) prefetchKnowledge(keys *driver.KeySet, index int) {
-	cacheline.Prefetch(unsafe.Pointer(&keys.KnownRevisions[index]))
-	if keys == f.lockKeys {
-		cacheline.Prefetch(unsafe.Pointer(&f.locks[index].heldToken))
-	}
-}
-
 type readRequest struct {
 	call          driver.Call
 	shard         *fleetShard
@@ -45,9 +35,9 @@ type readRequest struct {
 	requestBuffer [96]byte
 }
 
-func (s *fleetShard) drawRead(read *arrival, random *rand.Rand) {
-	f := s.fleet
-	read.count = 1
+func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
+	f, read := s.fleet, s.reads.Get()
+	read.shard, read.scheduledTime, read.count = s, scheduledTime, 1
 	switch choice := random.Float64(); {
 	case random.Float64() < f.ListFraction:
 		read.keys, read.count = f.records, f.ListKeyCount
@@ -66,20 +56,12 @@ func (s *fleetShard) drawRead(read *arrival, random *rand.Rand) {
 	default:
 		read.keys, read.index = f.records, f.recordZipf.DrawScatteredIndex(random)
 	}
-	f.prefetchKnowledge(read.keys, read.index)
-	s.drawWorker(read, random)
-}
-
-func (s *fleetShard) sendRead(drawn *arrival, scheduledTime time.Duration) {
-	read := s.reads.Get()
-	read.shard, read.scheduledTime = s, scheduledTime
-	read.keys, read.index, read.count = drawn.keys, drawn.index, drawn.count
-	read.known = s.fleet.getKnowledge(read.keys, read.index)
+	read.known = f.getKnowledge(read.keys, read.index)
 	if read.call.Request == nil {
 		read.call.Request = read.requestBuffer[:0]
 	}
 	read.call.Request = codec.AppendRange(read.call.Request[:0], s.GetRange(read.keys, read.index, read.count))
-	s.workers[drawn.workerIndex].link.Send(&read.call, driver.Range, read)
+	s.drawLink(random).Send(&read.call, driver.Range, read)
 }
 
 func (r *readRequest) CompleteCall(message []byte, err error) {

@@ -3,10 +3,8 @@ package fleet
 import (
 	"math/rand/v2"
 	"time"
-	"unsafe"
 
 	"quorate/internal/bench/driver"
-	"quorate/internal/platform/cacheline"
 )
 
 // fleetShard simulates a contiguous range of hosts.
@@ -20,8 +18,6 @@ type fleetShard struct {
 	// extraLeases belong to no worker. The mass-expiry scenario abandons them.
 	extraLeases  []*lease
 	releaseCount int
-	// lastWorkerIndex is that of the latest drawWorker.
-	lastWorkerIndex int
 
 	// checkedMessages is indexed by watch ID.
 	checkedMessages [watchCount]checkedMessage
@@ -58,39 +54,24 @@ func (s *fleetShard) getHost(workerIndex int) int {
 func (s *fleetShard) startLoad() {
 	f := s.fleet
 	share := float64(len(s.workers)) / float64(f.hostCount*f.WorkersPerHost)
-	driver.StartDrawnArrivals(s.Shard, f.totalRate*share, s.drawArrival, func(drawn *arrival, scheduledTime time.Duration) {
-		if drawn.workerIndex >= len(s.workers) {
-			// It was drawn before loseHosts.
-			drawn.workerIndex %= len(s.workers)
-		}
-		if drawn.operation != nil {
-			drawn.operation.send(s, drawn, scheduledTime)
+	s.StartArrivals(f.totalRate*share, func(scheduledTime time.Duration, random *rand.Rand) {
+		remainder := random.Float64() * f.totalRate
+		for _, operation := range f.operations {
+			if remainder -= operation.ratePerSecond; remainder < 0 {
+				operation.send(s, scheduledTime, random)
+				return
+			}
 		}
 	})
 }
 
-func (s *fleetShard) drawArrival(drawn *arrival, random *rand.Rand) {
-	remainder := random.Float64() * s.fleet.totalRate
-	for index := range s.fleet.operations {
-		drawn.operation = &s.fleet.operations[index]
-		if remainder -= drawn.operation.ratePerSecond; remainder < 0 {
-			drawn.operation.draw(s, drawn, random)
-			return
-		}
-	}
-	drawn.operation = nil
+func (s *fleetShard) drawLink(random *rand.Rand) *driver.Link {
+	return s.workers[random.IntN(len(s.workers))].link
 }
 
-// drawWorker also prefetches the previous arrival's link, whose address has been loaded by now.
-func (s *fleetShard) drawWorker(drawn *arrival, random *rand.Rand) {
-	cacheline.Prefetch(unsafe.Pointer(s.workers[s.lastWorkerIndex].link))
-	drawn.workerIndex = random.IntN(len(s.workers))
-	s.lastWorkerIndex = drawn.workerIndex
-	cacheline.Prefetch(unsafe.Pointer(&s.workers[drawn.workerIndex]))
-}
-
-// findWorker returns the index of the first eligible worker from start on, or -1.
-func (s *fleetShard) findWorker(start int, isEligible func(*worker) bool) int {
+// drawWorker returns the index of the first eligible worker from a random one on, or -1.
+func (s *fleetShard) drawWorker(random *rand.Rand, isEligible func(*worker) bool) int {
+	start := random.IntN(len(s.workers))
 	for offset := range s.workers {
 		if index := (start + offset) % len(s.workers); isEligible(&s.workers[index]) {
 			return index
@@ -100,9 +81,9 @@ func (s *fleetShard) findWorker(start int, isEligible func(*worker) bool) int {
 }
 
 // replaceWorker kills a worker, which leaves its lease and its locks to expire, and starts another.
-func (s *fleetShard) replaceWorker(drawn *arrival, _ time.Duration) {
+func (s *fleetShard) replaceWorker(_ time.Duration, random *rand.Rand) {
 	// An unanswered renewal would make the time of expiry unknown.
-	index := s.findWorker(drawn.workerIndex, func(w *worker) bool { return w.lease.state == leaseLive && len(w.lease.renewals) == 0 })
+	index := s.drawWorker(random, func(w *worker) bool { return w.lease.state == leaseLive && len(w.lease.renewals) == 0 })
 	if index < 0 {
 		return
 	}
