@@ -86,11 +86,12 @@
 //     the processes in --server-pids and --proxy-pids.
 //
 // The generator polls instead of sleeping when its next request is less than 200 µs away, so under load it uses all of
-// its cores whatever it needs. Judge it by send_lag. If nothing else uses its cores and they outnumber its shards, pass
+// its cores whatever it needs. Judge it by send_lag. On cores that it shares with its proxies, that limit is 50 µs.
+// If nothing else uses its cores and they outnumber its shards, pass
 // --pin-shards; run-local and `compare` do so when the replicas have cores of their own and there is no proxy. No shard
 // gets the core that takes the disk's interrupts.
 //
-// In `fleet`, a watch delivery costs its shard about 1 µs, and the global put delivers to all of its workers at once.
+// In `fleet`, a watch delivery costs its shard 0.3 to 1 µs, and the global put delivers to all of its workers at once.
 // So keep a shard below about 5,000 workers, and leave one core without a shard. The defaults do both with 13 cores at
 // scale 1. To keep its collector and page faults out of the load, the generator first makes its heap resident: with
 // `--client batch`, 128 bytes per request, up to 10 GiB or a quarter of the memory.
