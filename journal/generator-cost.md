@@ -18,7 +18,7 @@ The figures are ns per request, with its 0.83 deliveries. Equal runs differ by u
 | Deliveries | 333 | 255 | HTTP/2 with its prefetches, 100; the clock and the mutex, 30; the checks, 65 |
 | Socket reads and writes, with TLS | 480 | 520 | They fill the available time: with ten connections instead of two they take 1,500 |
 
-No function has over 4% of the remaining work.
+Besides the clock, no function has over 4% of the remaining work. The second column includes the lookahead that was later removed.
 
 ## Changes
 
