@@ -24,6 +24,8 @@ All but the last point act before the proposal, so they hold at every cluster ve
 
 Release 0.5 filled a quota of 64 MiB on three replicas with 256 items. After the upgrade, 40 `queue work` processes emptied the queue in 3 to 5 s, with results as large as the items: one run at version 6, one at version 5, and one at version 5 with the workers of 0.5.
 
+A second tester took a store from 303 to 1,489 MiB with transactions that delete their worker's key and put a checkpoint. The key's job counted as freed, but the next claim copies it again. Only a completion is now credited with a job, and from version 6 under a prefix's quota too, which had the same mistake. The store then stayed at 302 MiB (`TestRemovedJobMakesNoRoomInAFullQuota`).
+
 **Rejected.** A check of each transaction in apply would not protect an unfinalized cluster. A ceiling that follows the lowest size seen would rise with every restart. A fixed limit on waiting workers would let the idle workers of other queues keep a full one from being emptied.
 
 **What remains.** Each replica charges only its own commands, so each can add its 8 MiB once. Before version 6, replicas that race for one item can each add a waiting worker, and a reset of a barrier can be followed by one arrival from each. On three replicas, 20 queues of one item got 40 waiting workers (`TestKnownIssueRacingClaimsExceedReserveBeforeFinalization`), and at version 6 that test passed. Two fixes for version 5 were rejected by reasoning. Admitting such claims only on the leader would stop the direct workers of the other replicas. Proposing them with `only_if_free` stores an outcome without a worker, which a replica of 0.5 would return to a repeated call that expects one.

@@ -334,6 +334,7 @@ func (m *Machine) runCompletionTxn(request *wire.TxnRequest, workerKey, itemKey 
 	if len(request.Compares)+len(request.Success) == 0 {
 		return nil
 	}
+	e.plan.completedWorkerKey = workerKey
 	e.planDeletion(workerKey, nil)
 	e.planDeletion(itemKey, nil)
 	e.executeSilently(func() { err = e.runTxn(e.transaction, request) })

@@ -239,6 +239,24 @@ func (g *growthEstimator) getFreedBytes(record *kv.KeyValue) int64 {
 	return mvcc.GetLiveBytes(record)
 }
 
+// getRemovedBytes is getFreedBytes for a key that an operation overwrites or deletes.
+func (g *growthEstimator) getRemovedBytes(record *kv.KeyValue) int64 {
+	if isJobCopy(record) {
+		return 0
+	}
+	return g.getFreedBytes(record)
+}
+
+// isJobCopy reports whether record is a worker's key with its job. Only a completion frees that for good: after any
+// other removal, the next claim copies the item again.
+func isJobCopy(record *kv.KeyValue) bool {
+	if record.ContenderState < kv.ContenderGranted {
+		return false
+	}
+	_, isJob := wire.DecodeJob(record.Value)
+	return isJob
+}
+
 // getTxnGrowth considers only branches with a put, because the others may always run.
 func (g *growthEstimator) getTxnGrowth(request *wire.TxnRequest) int64 {
 	growthBytes := int64(-1)
@@ -268,12 +286,12 @@ func (g *growthEstimator) getBranchGrowth(branch []wire.Operation, isCertain boo
 			put := &operation.Put
 			growthBytes += mvcc.GetLiveBytes(&kv.KeyValue{Key: put.Key, Value: put.Value})
 			if previous, _ := g.view.Get(put.Key); isCertain && !put.IgnoresValue {
-				growthBytes -= g.getFreedBytes(&previous)
+				growthBytes -= g.getRemovedBytes(&previous)
 			}
 		case operation.Kind == wire.OperationDelete && isCertain && g.remainingKeyCount > 0 &&
 			g.access.CanWrite(operation.Delete.Key, operation.Delete.End):
 			g.view.Scan(operation.Delete.Key, operation.Delete.End, func(record kv.KeyValue) bool {
-				growthBytes -= g.getFreedBytes(&record)
+				growthBytes -= g.getRemovedBytes(&record)
 				g.remainingKeyCount--
 				return g.remainingKeyCount > 0
 			})

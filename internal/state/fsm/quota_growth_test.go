@@ -126,3 +126,24 @@ func TestOnlyASubmissionWithSinceRevisionIsCertainToBeARepetition(t *testing.T) 
 		requireEqual(t, fmt.Sprint("MaxBytes < 0 with since_revision ", sinceRevision), growth.MaxBytes < 0, isCertain)
 	}
 }
+
+// The item returns to its queue, and the next claim copies it again.
+func TestRemovedJobMakesNoRoomInAFullQuota(t *testing.T) {
+	m := newNewestLockMachine(t)
+	m.setPrefixLimit("q/", 1000)
+	m.applyRequest(buildSubmitOfSize("x", 600))
+	worker := m.claimItem("q", 1).Contender
+	for name, removal := range map[string]proto.Message{
+		"delete": &pb.DeleteRangeRequest{Key: worker.Key},
+		"put":    &pb.PutRequest{Key: worker.Key, Lease: worker.Lease},
+	} {
+		request := buildTxn(removal, buildPutOfSize("q/checkpoint", 300))
+		request.Compare = []*pb.Compare{{
+			Key: worker.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: worker.ModRevision},
+		}}
+		if growth := m.EstimateGrowth(command.KindTxn, marshalMessage(t, request), auth.Identity{}); growth.LocalBytes < 0 {
+			t.Errorf("the growth with a %s of the worker is %+v, expected that of the checkpoint", name, growth)
+		}
+		m.requireQuotaRefusal(request)
+	}
+}

@@ -72,7 +72,11 @@ func (e *executor) reserveQuota(request *wire.PutRequest) (isExceeded bool) {
 		return false
 	}
 	previous, _ := e.transaction.Get(request.Key)
-	return e.machine.quotas.ReserveGrowth(request.Key, getGrowthBytes(request, &previous))
+	growthBytes := getGrowthBytes(request, &previous)
+	if growthBytes < 0 && isJobCopy(&previous) && e.machine.GetVersion() >= VersionTenures {
+		growthBytes = 0
+	}
+	return e.machine.quotas.ReserveGrowth(request.Key, growthBytes)
 }
 
 // releaseQuota precedes a delete. The store's own visits of deleted keys cannot serve, because their time differs between replicas.

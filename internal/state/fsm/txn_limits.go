@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"bytes"
+
 	"quorate/internal/kv"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
@@ -13,6 +15,8 @@ type writePlan struct {
 	puts   []*wire.PutRequest
 	// deletions make room for the puts in the quotas of prefixes, from VersionTenures.
 	deletions []wire.DeleteRequest
+	// completedWorkerKey is nil, or is the key of the worker whose completion is planned.
+	completedWorkerKey []byte
 }
 
 // planDeletion adds a range that the write will delete.
@@ -92,7 +96,8 @@ func (e *executor) reserveDeletions() {
 	for _, deletion := range e.plan.deletions {
 		remainingCount := maxChargedDeleteCount
 		e.transaction.Scan(deletion.Key, deletion.End, func(deleted kv.KeyValue) bool {
-			if !isDeducted[string(deleted.Key)] {
+			isFreed := !isJobCopy(&deleted) || bytes.Equal(deleted.Key, e.plan.completedWorkerKey)
+			if isFreed && !isDeducted[string(deleted.Key)] {
 				isDeducted[string(deleted.Key)] = true
 				e.machine.quotas.ReserveGrowth(deleted.Key, -mvcc.GetLiveBytes(&deleted))
 			}
