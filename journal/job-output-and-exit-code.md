@@ -14,6 +14,8 @@ Failing every job that leaves a process was the other option. It would have fail
 
 The first version let the guard fail the job if it had signaled a remaining process. A second tester signaled the worker and all its descendants, as systemd does, and 12 of 30 results were truncated: the filter died before the guard knew of the signal. The guard now only reports that processes outlived the command, and the worker checks for a signal after its last round trip. A command that exits with 0 after it was told to stop still completes its job, unless its standard output was then a pipe to a filter, which that signal has ended. A third tester found that case (`TestJobWhoseFilterIsTerminatedIsNotCompleted`).
 
+A fourth tester hid the filter behind `timeout`, a wrapper and a redirection, and signaled all processes: 10 of 12 results were empty. No sample of the command's descriptor can see a filter that is already dead. So all detection is deleted: with `--output-prefix`, a job that exits with 0 after a signal to the worker returns to its queue without using an attempt (`TestJobWithHiddenFilterRunsAgainAfterSignal`). Such a job runs again although it may have finished, which 0.5 spared it.
+
 **Cost.** With `--output-prefix`, a background process that keeps the standard output now delays the completion, as it delays `$(...)` in a shell.
 
-**Tests.** `TestFailedJobIsNotCompletedAfterUnkillableProcess`, `TestQueueWorkerStoresWholeOutput`, `TestSignalBeforeEndOfOutputFailsJob`, `TestSignalToWorkerAndFilterFailsJob`, `TestJobThatFinishesAfterSignalIsCompleted`.
+**Tests.** `TestFailedJobIsNotCompletedAfterUnkillableProcess`, `TestQueueWorkerStoresWholeOutput`, `TestSignalBeforeEndOfOutputFailsJob`, `TestSignalToWorkerAndFilterFailsJob`, `TestJobWithoutOutputThatFinishesAfterSignalIsCompleted`.

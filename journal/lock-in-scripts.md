@@ -12,4 +12,12 @@
 
 **What a second tester found in the first versions.** Not lending the terminal before a pipe stopped a nested `lock` at its first read, and kept Ctrl-Z and Ctrl-C from the command (`TestNestedCommandReadsTerminalBeforePipe`). A command's own `exit 130` interrupted the caller, so the guard now reports a death by SIGINT (`TestExitCodeOfInterruptDoesNotEndScript`). With a redirected input, `lock` itself gets the signal, and now dies of it (`TestKeyboardInterruptOfRedirectedLockCommandEndsScript`). A successor exited if its next grant was answered after a TTL, so the whole attempt is now repeated.
 
-**Cost.** While a pager has the terminal, Ctrl-C reaches the command as SIGTERM, and Ctrl-Z stops only `lock`, whose guard then ends the command at 70% of the TTL. A transfer to a successor whose session has just ended releases the lock.
+**What a third tester found in that.** A pager's SIGTTIN goes to its whole group, so it stopped a script around `lock`, which then took the terminal from the interactive shell. Before a pipe of its output or errors, `lock` now lends the terminal at the start only if it leads its group, and it takes the terminal from no ancestor (`TestLockCommandInScriptLeavesTerminalToPager`). So that the second tester's bugs do not return in scripts, a `lock` that keeps the terminal passes on its signals:
+
+| Event | Result | Test |
+|---|---|---|
+| A nested command reads the terminal | The inner `lock` stops with SIGTTIN, at which the outer one lends it | `TestNestedCommandReadsTerminalBeforePipeInScript` |
+| Ctrl-C | The guard sends SIGINT instead of SIGTERM | `TestKeyboardInterruptReachesCommandBeforePipeInScript` |
+| Ctrl-Z | The guard sees `lock` stopped within 0.1 s, and stops and continues the command with it. A handler of SIGTSTP was rejected, because `lock` would then stop even where no shell can continue it | `TestCommandBeforePipeStopsAndContinuesWithScript` |
+
+**Cost.** In a script, a command and a pager that both use the terminal still stop it. With `--pid-namespace` the guard cannot see `lock`, so before a pipe in a script Ctrl-Z stops only that, and the guard ends the command at 70% of the TTL. A transfer to a successor whose session has just ended releases the lock.

@@ -19,6 +19,8 @@ import (
 // exitTerminated is what a shell reports after SIGTERM.
 const exitTerminated exitCodeError = 143
 
+var errOutputInDoubt = errors.New("a signal may have truncated the output, so the job returns to its queue")
+
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lock NAME... -- COMMAND [ARGUMENT...]",
@@ -148,8 +150,8 @@ func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Loc
 		return reportFailure(command, exitLockLost, "lock lost or not confirmed after the command exited with %d: %v", exitCode, err)
 	}
 	// A service manager signals all processes at once, so this check must be the last.
-	if exitCode == 0 && job.HasLaterOutput() && ctx.Err() != nil {
-		return exitTerminated
+	if exitCode == 0 && program.Output != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errOutputInDoubt, reportFailure(command, exitTerminated, "%v", errOutputInDoubt))
 	}
 	return exitCodeError(exitCode)
 }

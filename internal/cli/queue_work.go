@@ -41,7 +41,8 @@ func newQueueWorkCommand() *cobra.Command {
 		Short: "Run a command for one job after another",
 		Long: "Claim an item of the queue NAME, and run COMMAND with the item's value as its standard input, as `lock` does.\n" +
 			"It also gets QUORATE_JOB_ID and QUORATE_JOB_ATTEMPT. The exit code 0 completes the item, and any other returns it\n" +
-			"to the queue. Then claim the next one. With --jobs, exit with the code of the last job.",
+			"to the queue. Then claim the next one. With --jobs, exit with the code of the last job.\n" +
+			"With --output-prefix, a job that exits with 0 after a signal to the worker returns too, without using an attempt.",
 		Example: "  quorate queue work renders --output-prefix images/ -- ./render.sh",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
@@ -96,7 +97,7 @@ func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name
 		exitCode, hasExitCode := errors.AsType[exitCodeError](err)
 		// A failure of the worker is not the item's, and would use up the attempts of every item.
 		// After an error of either release, the claim ends with its lease.
-		if !hasExitCode || errors.Is(err, supervisor.ErrNotStarted) {
+		if !hasExitCode || errors.Is(err, supervisor.ErrNotStarted) || errors.Is(err, errOutputInDoubt) {
 			_ = job.ReleaseUnused()
 			return err
 		}

@@ -13,7 +13,6 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -46,6 +45,10 @@ type guardSchedule struct {
 	StopCount uint32
 	// IsOutputOpen means that the command has not ended while a process can add to its output.
 	IsOutputOpen bool
+	// FollowsStop means that the command's input is the terminal, but Ctrl-Z does not reach its process group.
+	FollowsStop bool
+	// IsKeyboardInterrupt replaces SIGTERM by the SIGINT that `lock` has received instead of such a command.
+	IsKeyboardInterrupt bool
 }
 
 func (s guardSchedule) isSuspended() bool {
@@ -71,9 +74,6 @@ type guardReport struct {
 	IsFinished bool
 	// HasStartFailed means that the guard could not execute the command.
 	HasStartFailed bool
-	// HasLaterOutput means that the command has exited while other processes could still add to its output,
-	// or that it was terminated together with a filter of its output.
-	HasLaterOutput bool
 	// HasDiedOfInterrupt means that SIGINT has ended the command.
 	HasDiedOfInterrupt bool
 }
@@ -122,7 +122,6 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	}
 	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
 	if schedule.IsOutputOpen {
-		g.outputName = readOutputName(os.Getpid())
 		os.Stdout.Close()
 	}
 	g.retainer.lockDescription = description
@@ -146,8 +145,8 @@ type guard struct {
 	bindings    groupBindings
 	retainer    lockRetainer
 	suspension  suspension
-	// outputName is the readOutputName of the pipe of Command.Output.
-	outputName string
+	// hasStoppedCommand is true while the command is stopped because `lock` is.
+	hasStoppedCommand bool
 	// isTerminated means that the time for SIGTERM has passed.
 	isTerminated bool
 }
@@ -174,11 +173,11 @@ func (g *guard) enforceSchedules(
 			}
 			if !status.Stopped() {
 				exitCode, hasExitCode = getExitCode(status), true
-				g.reportExit(status, schedule)
+				g.reportExit(status)
 				// Usually no process remains, and the search for descendants is not needed.
 				continue
 			}
-			if !g.suspension.isActive && !schedule.isSuspended() {
+			if !g.suspension.isActive && !schedule.isSuspended() && !g.hasStoppedCommand {
 				g.reportStop(status.StopSignal())
 			}
 		case <-continuations:
@@ -198,6 +197,9 @@ func (g *guard) enforceSchedules(
 		if !isSuspendable {
 			schedule.KillTime = g.terminateIfDue(schedule, now, hasExited)
 		}
+		if !hasExitCode {
+			g.followSupervisor(schedule)
+		}
 		switch isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime); {
 		case isKillDue && isNamespaceInit():
 			// The end of this process kills all others, also those that it may not signal.
@@ -214,14 +216,28 @@ func (g *guard) enforceSchedules(
 	}
 }
 
-// reportExit follows the command's exit. terminateIfDue has judged the output of one after SIGTERM.
-func (g *guard) reportExit(status syscall.WaitStatus, schedule guardSchedule) {
+// reportExit follows the command's exit.
+func (g *guard) reportExit(status syscall.WaitStatus) {
 	if status.Signal() == syscall.SIGINT {
 		g.sendReport(guardReport{HasDiedOfInterrupt: true})
 	}
-	if schedule.IsOutputOpen && !g.isTerminated && hasChildren() {
-		g.sendReport(guardReport{HasLaterOutput: true})
+}
+
+// followSupervisor stops and continues the command with `lock`, whose process group alone gets Ctrl-Z.
+// Unlike a handler of SIGTSTP in `lock`, that lets the kernel discard the signal if no shell could continue the job.
+func (g *guard) followSupervisor(schedule guardSchedule) {
+	if !schedule.FollowsStop && !g.hasStoppedCommand || g.isTerminated || g.suspension.isActive {
+		g.hasStoppedCommand = false
+		return
 	}
+	stat, err := processtree.ReadStat(os.Getppid())
+	isStopped := err == nil && stat.State == "T"
+	if isStopped && !g.hasStoppedCommand {
+		_ = syscall.Kill(-g.commandID, syscall.SIGTSTP)
+	} else if !isStopped && g.hasStoppedCommand {
+		_ = syscall.Kill(-g.commandID, syscall.SIGCONT)
+	}
+	g.hasStoppedCommand = isStopped
 }
 
 // reportStop omits a SIGSTOP of an enclosing guard, which this process sees just before it continues the command.
@@ -257,16 +273,16 @@ func (g *guard) terminateIfDue(schedule guardSchedule, now time.Duration, hasExi
 		return killTime
 	}
 	g.isTerminated = true
-	// The signal ends a filter, and a command that finishes afterwards cannot know that.
-	if name := readOutputName(g.commandID); schedule.IsOutputOpen && strings.HasPrefix(name, "pipe:") && name != g.outputName {
-		g.sendReport(guardReport{HasLaterOutput: true})
-	}
 	if !hasExited && (schedule.TerminateTime != 0 || g.suspension.isActive) {
 		g.sendReport(guardReport{IsOverdue: true})
 	}
 	if now < killTime {
+		terminationSignal := syscall.SIGTERM
+		if schedule.IsKeyboardInterrupt && !hasExited {
+			terminationSignal = syscall.SIGINT
+		}
 		// A stopped process handles no signal.
-		g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
+		g.descendants.sendSignals(terminationSignal, syscall.SIGCONT)
 	}
 	return killTime
 }

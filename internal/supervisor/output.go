@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"time"
@@ -55,14 +54,4 @@ func (s *Supervisor) stopOutputCopy() {
 	if s.outputEnd != nil {
 		<-s.outputEnd
 	}
-}
-
-// HasLaterOutput reports whether other processes could add to Command.Output after the command's exit. A signal to
-// them truncates it, and neither the exit code nor the end of the pipe shows that.
-func (s *Supervisor) HasLaterOutput() bool { return s.hasLaterOutput }
-
-// readOutputName identifies the standard output of a process, as in pipe:[4711]. It is empty after its exit.
-func readOutputName(processID int) string {
-	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/1", processID))
-	return name
 }

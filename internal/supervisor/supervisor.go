@@ -48,8 +48,8 @@ type Supervisor struct {
 	// outputPipe is nil without Command.Output. outputEnd is closed when all of its data has been copied, or after an error.
 	outputPipe *os.File
 	outputEnd  chan struct{}
-	// hasLaterOutput and hasDiedOfInterrupt are those of guardReport.
-	hasLaterOutput, hasDiedOfInterrupt bool
+	// hasDiedOfInterrupt is that of guardReport.
+	hasDiedOfInterrupt bool
 
 	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
 	isLost                bool
@@ -73,7 +73,8 @@ type Command struct {
 	// Input replaces the standard input, unless it is nil.
 	Input *os.File
 	// Output, unless it is nil, receives the standard output through a pipe. The command then lasts until the end of that
-	// pipe, and its exit code is 0 only if Output has received all of it. See also HasLaterOutput.
+	// pipe, and its exit code is 0 only if Output has received all of it.
+	// A termination signal can end a filter and so truncate it, which neither that code nor the end of the pipe shows.
 	// Output must neither block nor fail.
 	Output io.Writer
 	// HasPIDNamespace lets the kernel end all its processes when the guard ends. It is off by default, because the command then sees no
@@ -240,6 +241,7 @@ func (s *Supervisor) WasInterruptedByKeyboard() bool { return s.wasInterruptedBy
 func (s *Supervisor) HasDiedOfInterrupt() bool { return s.hasDiedOfInterrupt }
 
 func (s *Supervisor) updateSchedule() {
+	s.schedule.FollowsStop = s.job.isWithheld()
 	// The last tenth of the TTL covers NTP's largest slew, 1/12.
 	if !s.isLost {
 		s.schedule.KillTime = clock.ReadBootTime() + s.holder.GetRemainingTTL() - s.holder.GetTTL()/10
@@ -255,8 +257,6 @@ func (s *Supervisor) handleReport(report guardReport) {
 		s.startErr = ErrNotStarted
 	case report.HasDiedOfInterrupt:
 		s.hasDiedOfInterrupt = true
-	case report.HasLaterOutput:
-		s.hasLaterOutput = true
 	case report.IsOverdue:
 		s.markLost()
 	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted && !s.schedule.isSuspended():
@@ -276,6 +276,7 @@ func (s *Supervisor) findCommandID(report guardReport) (int, error) {
 // markInterrupted also ends the choice of suspension, because a stopped command could not terminate.
 func (s *Supervisor) markInterrupted() {
 	s.isInterrupted = true
+	s.schedule.IsKeyboardInterrupt = s.job.takeKeyboardInterrupt()
 	if s.schedule.isSuspended() {
 		s.markLost()
 	} else if !s.isLost {

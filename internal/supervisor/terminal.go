@@ -3,9 +3,12 @@ package supervisor
 import (
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/processtree"
 )
 
 // jobControl makes `lock` and its command, which have separate process groups, one job for the shell.
@@ -19,18 +22,47 @@ type jobControl struct {
 	stoppedGroupID int
 	// terminalRequests receives SIGTTIN and SIGTTOU if the output is a pipe, whose reader may need the terminal.
 	terminalRequests chan os.Signal
+	// isInput is true if the terminal is the command's input. interrupts then receives SIGINT.
+	isInput    bool
+	interrupts chan os.Signal
+	// catchesRequests is true if SIGTTIN cannot stop this process.
+	catchesRequests bool
 }
 
 // openJobControl lends the terminal from the start only if it is the command's input. Otherwise
 // this may be a background command of a script, and the command gets the terminal when it needs it.
+// Nor does it before a pipe in a script: a pager's SIGTTIN would stop the script's shell, which shares its group.
 func openJobControl(input *os.File) *jobControl {
 	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	j := &jobControl{terminal: terminal, isLent: input == os.Stdin && isInForeground(syscall.Stdin)}
-	j.terminalRequests = make(chan os.Signal, 1)
-	if output, err := os.Stdout.Stat(); j.isLent && err == nil && output.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+	j := &jobControl{terminal: terminal, terminalRequests: make(chan os.Signal, 1), interrupts: make(chan os.Signal, 1)}
+	_, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP)
+	j.isInput = input == os.Stdin && err == nil
+	hasPipe := isPipe(os.Stdout) || isPipe(os.Stderr)
+	j.isLent = j.isInput && isInForeground(syscall.Stdin) && (!hasPipe || syscall.Getpgrp() == os.Getpid())
+	j.catchesRequests = j.isLent && hasPipe
+	if j.catchesRequests {
 		signal.Notify(j.terminalRequests, syscall.SIGTTIN, syscall.SIGTTOU)
 	}
+	if j.isInput && !signal.Ignored(syscall.SIGINT) {
+		signal.Notify(j.interrupts, syscall.SIGINT)
+	}
 	return j
+}
+
+func isPipe(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
+// isWithheld reports whether the terminal is the input of a running command that does not get the keyboard's signals.
+func (j *jobControl) isWithheld() bool { return j.isInput && !j.isLent && j.stoppedGroupID == 0 }
+
+// takeKeyboardInterrupt follows the first termination signal, and reports whether that was a SIGINT that the command
+// would have received with the terminal. A further one is no longer caught here.
+func (j *jobControl) takeKeyboardInterrupt() bool {
+	// Stop waits for a delivery that is in progress.
+	signal.Stop(j.interrupts)
+	return len(j.interrupts) > 0 && j.isWithheld()
 }
 
 // handleTerminalRequest returns the terminal to this process's group, in which a pager has been stopped for using it.
@@ -65,13 +97,19 @@ func (j *jobControl) handleStop(commandID int, stopSignal syscall.Signal) {
 		return
 	}
 	j.stoppedGroupID = commandID
-	if (stopSignal == syscall.SIGTTIN || stopSignal == syscall.SIGTTOU) && isInForeground(j.terminal) {
+	needsTerminal := stopSignal == syscall.SIGTTIN || stopSignal == syscall.SIGTTOU
+	if needsTerminal && isInForeground(j.terminal) {
 		j.resumeCommand()
 		return
 	}
 	j.reclaimTerminal()
+	ownSignal := syscall.SIGTSTP
+	if needsTerminal && !j.catchesRequests {
+		// An enclosing `lock` then lends the terminal.
+		ownSignal = syscall.SIGTTIN
+	}
 	// The kernel discards the signal if no shell could continue the job.
-	_ = syscall.Kill(0, syscall.SIGTSTP)
+	_ = syscall.Kill(0, ownSignal)
 }
 
 // resumeCommand continues a command that handleStop has seen stopped. The signal of handleStop must have had time to take effect.
@@ -87,11 +125,17 @@ func (j *jobControl) resumeCommand() {
 }
 
 func (j *jobControl) reclaimTerminal() {
-	if j.isLent {
+	if j.isLent && !j.hasAncestorTakenTerminal() {
 		signal.Ignore(syscall.SIGTTOU)
 		_ = unix.IoctlSetPointerInt(j.terminal, unix.TIOCSPGRP, syscall.Getpgrp())
-		j.isLent = false
 	}
+	j.isLent = false
+}
+
+// hasAncestorTakenTerminal is true after an interactive shell has seen the script around this process stopped.
+func (j *jobControl) hasAncestorTakenTerminal() bool {
+	groupID, err := unix.IoctlGetInt(j.terminal, unix.TIOCGPGRP)
+	return err == nil && groupID != 0 && slices.Contains(processtree.ListAncestors(os.Getppid()), groupID)
 }
 
 func (j *jobControl) closeTerminal() {
@@ -100,5 +144,6 @@ func (j *jobControl) closeTerminal() {
 	}
 	j.reclaimTerminal()
 	signal.Stop(j.terminalRequests)
+	signal.Stop(j.interrupts)
 	_ = unix.Close(j.terminal)
 }

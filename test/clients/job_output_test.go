@@ -81,16 +81,30 @@ func TestSignalToWorkerAndFilterFailsJob(t *testing.T) {
 	cluster.WaitForKeyCount(t, c.NewClient(), "out/", 0)
 }
 
-func TestJobThatFinishesAfterSignalIsCompleted(t *testing.T) {
+func TestJobWithoutOutputThatFinishesAfterSignalIsCompleted(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a"), 0, "a")
-	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "sh", "-c",
-		`trap 'printf finished; exit 0' TERM; sh -c 'echo started >&2; exec sleep 600' & wait`)
+	worker := startCommand(t, c, "queue", "work", "q", "--", "sh", "-c",
+		`trap 'exit 0' TERM; sh -c 'echo started >&2; exec sleep 600' & wait`)
 	worker.WaitForLog("started")
 	worker.SendSignal(syscall.SIGTERM)
 	expectExit(t, worker, 0, ".*")
-	expectExit(t, startCommand(t, c, "get", "out/a", "--raw"), 0, "finished")
+	cluster.WaitForKeyCount(t, c.NewClient(), "q/", 0)
+}
+
+// The standard output of the command itself does not show the filter.
+func TestJobWithHiddenFilterRunsAgainAfterSignal(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a", "--max-attempts", "1"), 0, "a")
+	worker := startCommand(t, c, "queue", "work", "q", "--output-prefix", "out/", "--", "bash", "-c",
+		`exec > >(sort); trap 'exit 0' TERM; echo result; { sh -c 'echo started >&2; exec sleep 600' & wait; } > /dev/null`)
+	worker.WaitForLog("started")
+	worker.SendSignal(syscall.SIGTERM)
+	expectExit(t, worker, 143, ".*may have truncated.*")
+	expectExit(t, startCommand(t, c, "queue", "work", "q", "--jobs", "1", "--output-prefix", "out/", "--", "cat"), 0, "")
+	expectExit(t, startCommand(t, c, "get", "out/a", "--raw"), 0, "value")
 }
 
 func TestJobWhoseFilterIsTerminatedIsNotCompleted(t *testing.T) {

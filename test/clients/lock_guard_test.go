@@ -27,7 +27,8 @@ func TestGuardStartsNoCommandAfterItsScheduleHasPassed(t *testing.T) {
 			TerminateTime, KillTime, GracePeriod time.Duration
 			IsForeground, IsSuspendable          bool
 			StopCount                            uint32
-			IsOutputOpen                         bool
+			IsOutputOpen, FollowsStop            bool
+			IsKeyboardInterrupt                  bool
 		}{TerminateTime: endTime, KillTime: endTime}))
 		guard := cluster.BuildCommand(t.Context(), nil, "lock-guard", "3", "4", "echo", "started")
 		guard.ExtraFiles = []*os.File{scheduleEnd, reportEnd}

@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/launcher"
+	"quorate/internal/platform/processtree"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -130,4 +132,62 @@ func TestExitCodeOfInterruptDoesNotEndScript(t *testing.T) {
 	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
 		`bash -c '"$0" lock job -- sh -c "exit 130"; echo "code $?"' "$0" >> "$1"`)
 	terminal.waitForLog("code 130")
+}
+
+func TestLockCommandInScriptLeavesTerminalToPager(t *testing.T) {
+	t.Parallel()
+	const holder = `"$0" lock job -- sh -c "echo page; echo page >&2; until grep -q key $1; do sleep 0.05; done"`
+	const pager = `{ read page; echo "$page" >> "$1"; read key < /dev/tty; echo "$key" >> "$1"; cat > /dev/null; }`
+	for name, pipeline := range map[string]string{
+		"inside": `bash -c '` + holder + ` | ` + pager + `; true' "$0" "$1"`,
+		"after":  `bash -c '` + holder + `; true' "$0" "$1" | ` + pager,
+		"errors": holder + ` 2>&1 > /dev/null | ` + pager,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}), pipeline+`; echo "code $?" >> "$1"`)
+			terminal.waitForLog("page")
+			terminal.writeInput("key\n")
+			terminal.waitForLog("page\nkey\ncode 0")
+		})
+	}
+}
+
+// startPipedScript runs `lock job -- COMMAND | cat` in a script, where `lock` keeps the terminal. suffix follows that.
+func startPipedScript(t *testing.T, command, suffix string) testTerminal {
+	return startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`bash -c '"$0" lock job -- `+command+` | cat; true' "$0" "$1" >> "$1"; `+suffix)
+}
+
+func TestNestedCommandReadsTerminalBeforePipeInScript(t *testing.T) {
+	t.Parallel()
+	terminal := startPipedScript(t, `"$0" lock inner -- head -n 1`, `echo "code $?" >> "$1"`)
+	terminal.writeInput("input\n")
+	terminal.waitForLog("input\ncode 0")
+}
+
+func TestKeyboardInterruptReachesCommandBeforePipeInScript(t *testing.T) {
+	t.Parallel()
+	terminal := startPipedScript(t, `sh -c "trap \"echo interrupted >> $1; exit\" INT; echo started; while :; do sleep 0.1; done"`, "")
+	terminal.waitForLog("started")
+	terminal.writeInput("\x03")
+	terminal.waitForLog("started\ninterrupted")
+}
+
+func TestCommandBeforePipeStopsAndContinuesWithScript(t *testing.T) {
+	t.Parallel()
+	terminal := startPipedScript(t, `sh -c "echo \$\$ started; until grep -q resumed $1; do sleep 0.05; done"`,
+		`read line; echo "$line" >> "$1"; fg; echo "code $?" >> "$1"`)
+	terminal.waitForLog("started")
+	var commandID int
+	testutil.RequireResult(fmt.Sscan(launcher.ReadLog(terminal.logPath), &commandID))(t)
+	terminal.writeInput("\x1a")
+	testutil.WaitUntil(t, "the command or its child is stopped", func() bool {
+		return slices.ContainsFunc(append(processtree.ListChildren(commandID), commandID), func(processID int) bool {
+			stat, err := processtree.ReadStat(processID)
+			return err == nil && stat.State == "T"
+		})
+	})
+	terminal.writeInput("resumed\n")
+	terminal.waitForLog("resumed\ncode 0")
 }
