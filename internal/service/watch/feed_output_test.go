@@ -29,7 +29,7 @@ func TestBusyShardDelaysNoFeedUpdate(t *testing.T) {
 		{"light load", maxUnpacedRate, func() { h.putKeys(nil, "a") }},
 	} {
 		h.runUntilIdle()
-		owner.pacer = roundPacer{windowStartTime: h.now, rate: test.rate, previousRate: test.rate}
+		owner.pacer = roundPacer{windowStartTime: h.now, rates: deliveryRates{total: test.rate}, previousRates: deliveryRates{total: test.rate}}
 		feed.flushed = nil
 		startTime := h.now
 		test.causeUpdate()

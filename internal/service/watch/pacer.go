@@ -14,7 +14,9 @@ const (
 	// A round costs each feed a packet, so a shard that serves feeds pauses longer, by half of busyInterval for each.
 	feedIntervalPerRate = 4 * time.Microsecond
 	busyFeedInterval    = 10 * time.Millisecond
-	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
+	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval. Beyond
+	// maxUnsharedInterval only the deliveries that share a response count, because a pause saves the others nothing.
+	maxUnsharedInterval = 6 * time.Millisecond
 	bulkIntervalPerRate = 100 * time.Nanosecond
 	bulkInterval        = 50 * time.Millisecond
 	// Above maxUndelayedRate, each delivery per second adds flushDelayPerRate to delayedFlusher.flushDelay.
@@ -23,24 +25,29 @@ const (
 	maxFlushDelay     = 12 * time.Millisecond
 )
 
-// roundPacer measures the rate of deliveries. It uses
+// roundPacer measures the rates of deliveries. It uses
 // the lower rate of the last two windows, so that one event for many watchers delays no other.
 type roundPacer struct {
 	windowStartTime time.Duration
 	// deliveryCount counts each event once for each watcher or feed, in the current window.
-	deliveryCount      int
-	rate, previousRate int64
+	// responseCount is the part of it that has started a response to a watcher. The remainder has shared one.
+	deliveryCount, responseCount int
+	rates, previousRates         deliveryRates
 }
 
-func (p *roundPacer) measureRate(now time.Duration) int64 {
+type deliveryRates struct{ total, shared int64 }
+
+func (p *roundPacer) measureRates(now time.Duration) deliveryRates {
 	if elapsed := now - p.windowStartTime; elapsed >= pacingWindow {
-		p.previousRate, p.rate = p.rate, int64(p.deliveryCount)*int64(time.Second)/int64(elapsed)
-		p.windowStartTime, p.deliveryCount = now, 0
+		getRate := func(count int) int64 { return int64(count) * int64(time.Second) / int64(elapsed) }
+		p.previousRates, p.rates = p.rates, deliveryRates{getRate(p.deliveryCount), getRate(p.deliveryCount - p.responseCount)}
+		p.windowStartTime, p.deliveryCount, p.responseCount = now, 0, 0
 	}
-	return min(p.rate, p.previousRate)
+	return deliveryRates{min(p.rates.total, p.previousRates.total), min(p.rates.shared, p.previousRates.shared)}
 }
 
-func getRoundInterval(rate int64, feedCount int) time.Duration {
+func getRoundInterval(rates deliveryRates, feedCount int) time.Duration {
+	rate := rates.total
 	if rate <= maxUnpacedRate {
 		return 0
 	}
@@ -48,7 +55,7 @@ func getRoundInterval(rate int64, feedCount int) time.Duration {
 	if feedCount > 0 {
 		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyInterval*time.Duration(3+feedCount)/2, busyFeedInterval)
 	}
-	return max(interval, min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
+	return max(interval, min(time.Duration(rate)*bulkIntervalPerRate, maxUnsharedInterval), min(time.Duration(rates.shared)*bulkIntervalPerRate, bulkInterval))
 }
 
 func getFlushDelay(rate int64) time.Duration {

@@ -90,8 +90,8 @@ func (s *shard) startRound() {
 	s.roundFeedCount = len(s.dirtyFeeds)
 	s.releaseTime = s.reader.ReleaseHistory(s.now, s.position-1)
 	if s.isPaced {
-		rate := s.pacer.measureRate(s.now)
-		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, int(s.feedCount.Load())), getFlushDelay(rate)
+		rates := s.pacer.measureRates(s.now)
+		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rates, int(s.feedCount.Load())), getFlushDelay(rates.total)
 	}
 }
 
@@ -119,7 +119,9 @@ func (s *shard) sendDeliveries() {
 	s.deliveries, s.nextDeliveryIndex = s.deliveries[:0], 0
 }
 
-func (d *delivery) countRemainingWatchers() int { return min(d.remainingCount, len(d.group.liveWatchers)) }
+func (d *delivery) countRemainingWatchers() int {
+	return min(d.remainingCount, len(d.group.liveWatchers))
+}
 
 // prefetchWatchers returns the number of the next watchers that it has loaded. Most groups of single keys have one watcher, so it
 // takes those of several deliveries. It follows each pointer for all of them before the next one, so that the cache misses overlap.

@@ -160,6 +160,7 @@ func (s *shard) addGroupEvent(g *group, event *kv.Event) {
 	if g.deliveryNumber == 0 {
 		s.deliveries = append(s.deliveries, delivery{group: g, events: s.buffers.takeBuffer(), firstRevision: event.ModRevision, remainingCount: math.MaxInt})
 		g.deliveryNumber = int32(len(s.deliveries))
+		s.pacer.responseCount += len(g.liveWatchers)
 	}
 	d := &s.deliveries[g.deliveryNumber-1]
 	d.eventCount, d.lastRevision = d.eventCount+1, event.ModRevision
