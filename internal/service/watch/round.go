@@ -137,8 +137,8 @@ func (s *shard) prefetchWatchers() (watcherCount int) {
 	}
 	s.burst.Prefetch()
 	for _, w := range watchers {
-		cacheline.AddValue(&s.burst, &w.stream.transport)
-		cacheline.AddValue(&s.burst, &w.stream.isClosed)
+		cacheline.AddValue(&s.burst, w.stream)
+		cacheline.AddValue(&s.burst, &cacheline.RequireNonNil(w.stream).isClosed)
 	}
 	s.burst.Prefetch()
 	transports := make([]rpc.ServerStream, 0, deliveryGroupLength)

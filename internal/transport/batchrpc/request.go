@@ -243,13 +243,15 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 		if len(requests) == maxMessageRequests {
 			return nil, errMessageSize
 		}
-		request := Request{Kind: Kind(kind), Caller: d.callers[handle], Deadline: deadline}
+		// Copying a finished request would stall until the stores of its fields have completed.
+		requests = append(requests, Request{})
+		request := &requests[len(requests)-1]
+		request.Kind, request.Caller, request.Deadline = Kind(kind), d.callers[handle], deadline
 		cacheline.PrefetchValue(request.Caller)
 		if request.Kind.IsWrite() || isDependent {
 			request.Number = scanner.ReadWriteNumber()
 		}
 		request.Body = scanner.ReadBytes()
-		requests = append(requests, request)
 	}
 	if scanner.IsMalformed {
 		return nil, errMalformed

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"quorate/internal/transport/reactor"
@@ -120,8 +119,8 @@ func (c *connection) takeOutputLocked() reactor.ByteQueue {
 
 // EncodePartPrefix returns the prefix of a message that starts with parts, and their size.
 func EncodePartPrefix(parts [][]byte, followingBytes int) (prefix [messageHeaderBytes]byte, partBytes int) {
-	prefix, partBytes = encodeMessagePrefix(parts)
-	binary.BigEndian.PutUint32(prefix[1:], uint32(partBytes+followingBytes))
+	partBytes = countPartBytes(parts)
+	encodeMessagePrefix(&prefix, partBytes+followingBytes)
 	return prefix, partBytes
 }
 
@@ -133,7 +132,7 @@ func (s *stream) SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[
 	if s.isSendClosed {
 		return
 	}
-	prefix, partBytes := EncodePartPrefix(parts, followingBytes)
+	partBytes := countPartBytes(parts)
 	if s.canWritePartVectoredLocked(partBytes) {
 		s.writeVectoredPartLocked(flushQueue, parts, followingBytes)
 		return
@@ -141,7 +140,7 @@ func (s *stream) SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[
 	if s.sendHeadersLocked(); s.isInsideMessage {
 		s.appendPartsLocked(nil, parts, partBytes)
 	} else {
-		s.appendPartsLocked(prefix[:], parts, partBytes)
+		s.appendPartsLocked(encodeMessagePrefix(new([messageHeaderBytes]byte), partBytes+followingBytes), parts, partBytes)
 	}
 	s.isInsideMessage = followingBytes > 0
 	s.updatePendingLocked()

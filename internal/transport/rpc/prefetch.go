@@ -23,7 +23,7 @@ func PrefetchSends(burst *cacheline.Burst, transports []ServerStream) {
 	for _, transport := range transports {
 		if s, isStream := transport.(*stream); isStream {
 			cacheline.AddValue(burst, s)
-			cacheline.AddValue(burst, &s.isOutputReserved)
+			cacheline.AddValue(burst, &cacheline.RequireNonNil(s).isOutputReserved)
 		}
 	}
 	burst.Prefetch()

@@ -50,7 +50,7 @@ func (s *stream) completeCall(flushQueue *FlushQueue, err error, parts ...[]byte
 		panic("rpc: a unary call was completed twice")
 	}
 	isServerFull := c.server.isOutputFull()
-	_, responseBytes := encodeMessagePrefix(parts)
+	responseBytes := countPartBytes(parts)
 	if isServerFull && responseBytes > maxDirectOutputBytes {
 		parts, err = nil, outcome.ErrResponseDropped
 	}

@@ -15,20 +15,25 @@ const (
 	copyChunkBytes = 256 << 10
 )
 
-func encodeMessagePrefix(parts [][]byte) (prefix [messageHeaderBytes]byte, bodyBytes int) {
+func countPartBytes(parts [][]byte) (byteCount int) {
 	for _, part := range parts {
-		bodyBytes += len(part)
+		byteCount += len(part)
 	}
+	return byteCount
+}
+
+// encodeMessagePrefix fills prefix, which must be zero. Copying a result would stall until its unaligned store has completed.
+func encodeMessagePrefix(prefix *[messageHeaderBytes]byte, bodyBytes int) []byte {
 	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
-	return prefix, bodyBytes
+	return prefix[:]
 }
 
 // stageLargeMessage returns a copy of a large message with its prefix, and nothing for a small one. It
 // runs before the connection's mutex is taken, for which the poller, and so all its connections, may wait.
 func stageLargeMessage(parts ...[]byte) (staged reactor.ByteQueue) {
-	if prefix, bodyBytes := encodeMessagePrefix(parts); bodyBytes > maxDirectOutputBytes {
+	if bodyBytes := countPartBytes(parts); bodyBytes > maxDirectOutputBytes {
 		staged.ReserveBytes(messageHeaderBytes + bodyBytes)
-		staged.AppendBytes(prefix[:])
+		staged.AppendBytes(encodeMessagePrefix(new([messageHeaderBytes]byte), bodyBytes))
 		for _, part := range parts {
 			for ; len(part) > copyChunkBytes; part = part[copyChunkBytes:] {
 				staged.AppendBytes(part[:copyChunkBytes])
@@ -66,8 +71,8 @@ func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) 
 		s.pending = staged
 	} else {
 		staged.ClearBytes()
-		prefix, bodyBytes := encodeMessagePrefix(parts)
-		s.appendPartsLocked(prefix[:], parts, bodyBytes)
+		bodyBytes := countPartBytes(parts)
+		s.appendPartsLocked(encodeMessagePrefix(new([messageHeaderBytes]byte), bodyBytes), parts, bodyBytes)
 	}
 	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
