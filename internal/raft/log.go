@@ -34,7 +34,7 @@ type memoryLog struct {
 	baseIndex, lastIndex uint64
 	// blocks[0] holds baseIndex.
 	blocks []*[logBlockLength]logSlot
-	// spareBlocks are those that the latest discard removed.
+	// spareBlocks are discarded ones.
 	spareBlocks []*[logBlockLength]logSlot
 	arena       dataArena
 	// memberships is ordered by index; the first is at or below baseIndex.
@@ -154,7 +154,7 @@ func (l *memoryLog) discardThrough(index uint64) {
 		l.getSlot(discarded).entry.Data = nil
 	}
 	blockCount := int(index/logBlockLength - l.baseIndex/logBlockLength)
-	l.spareBlocks = slices.Clone(l.blocks[:min(blockCount, maxSpareBlocks)])
+	l.spareBlocks = append(l.spareBlocks, l.blocks[:min(blockCount, maxSpareBlocks-len(l.spareBlocks))]...)
 	l.blocks = slices.Delete(l.blocks, 0, blockCount)
 	l.baseIndex = index
 	for len(l.memberships) > 1 && l.memberships[1].index <= index {

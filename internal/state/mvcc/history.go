@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,9 @@ import (
 const (
 	eventBytes = 24
 	// eventChunkLength makes an eventChunk fill the allocator's 24 KiB size class.
-	eventChunkLength = 1023
-	eventChunkBytes  = 24 << 10
+	eventChunkLength    = 1023
+	eventChunkBytes     = 24 << 10
+	maxSpareEventChunks = 64
 	// deletedKeyBytes is the index memory that a deleted key holds until its tombstone
 	// expires: its entry, and a hash slot and a leaf slot at their typical fill.
 	deletedKeyBytes = 48
@@ -53,6 +55,8 @@ type history struct {
 	// totalBytes is the sum of getEventCost over all events so far, and compactedBytes
 	// the part of it below the compaction revision.
 	totalBytes, compactedBytes int64
+	// spareChunks are expired. No reader can refer to one, because an event expires only after every epoch that retains it.
+	spareChunks []*eventChunk
 }
 
 func (s *state) getEvent(sequence uint64) *event {
@@ -69,10 +73,29 @@ func (s *state) getEventRevision(sequence uint64) int64 {
 }
 
 func (s *state) addEventChunk(chunkIndex uint64) *eventChunk {
-	chunk := new(eventChunk)
+	chunk := s.history.takeEmptyChunk()
 	s.history.chunks.setElement(chunkIndex, chunk)
 	s.allocatedBytes.Add(eventChunkBytes)
 	return chunk
+}
+
+func (h *history) takeEmptyChunk() *eventChunk {
+	last := len(h.spareChunks) - 1
+	if last < 0 {
+		return new(eventChunk)
+	}
+	chunk := h.spareChunks[last]
+	*chunk, h.spareChunks = eventChunk{}, slices.Delete(h.spareChunks, last, last+1)
+	return chunk
+}
+
+func (s *state) expireEventChunk(chunkIndex uint64) {
+	h := &s.history
+	if len(h.spareChunks) < maxSpareEventChunks {
+		h.spareChunks = append(h.spareChunks, h.chunks.getElement(chunkIndex))
+	}
+	h.chunks.trimElement(chunkIndex)
+	s.allocatedBytes.Add(-eventChunkBytes)
 }
 
 // getEventCost returns the memory that is released when an event expires.

@@ -164,8 +164,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 			budget -= s.expireTombstone(e.record)
 		}
 		if h.firstSequence++; h.firstSequence%eventChunkLength == 0 {
-			h.chunks.trimElement(h.firstSequence/eventChunkLength - 1)
-			s.allocatedBytes.Add(-eventChunkBytes)
+			s.expireEventChunk(h.firstSequence/eventChunkLength - 1)
 		}
 		if h.firstSequence%expiredEventsPerSearch == 0 || h.firstSequence == endSequence {
 			s.cleaner.isSearchDue = true

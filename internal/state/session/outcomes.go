@@ -20,6 +20,8 @@ const (
 	maxTableBytes          = 64 << 20
 	// Above 1/shrinkDivisor of a limit, a buffer shrinks as soon as its outcomes are acknowledged. Its session may stay idle afterwards.
 	shrinkDivisor = 8
+	// Below that, a buffer of up to maxKeptSessionBytes does not shrink, because the next burst would grow it again.
+	maxKeptSessionBytes = 32 << 10
 )
 
 // outcomeLog holds the outcomes of a session's last sequences.
@@ -61,13 +63,14 @@ func (l *outcomeLog) isOversized(usedBytes int) bool {
 
 // reserveBytes makes room at the end of data. If it returns false, no outcome is left. It leaves
 // data at most half full, so that moving outcomes costs a constant per byte.
-func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int) bool {
+func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int, isNearLimit bool) bool {
 	for l.getCount() > 0 && len(l.getRetainedData())+requiredBytes > maxBytes/2 {
 		l.firstIndex++
 	}
 	retained, data, offsets := l.getRetainedData(), l.data[:0], l.offsets[:0]
 	usedBytes := len(retained) + requiredBytes
-	if targetBytes := min(max(4*usedBytes, guaranteedSessionBytes), maxBytes); cap(data) < min(2*usedBytes, targetBytes) || l.isOversized(usedBytes) {
+	shouldShrink := l.isOversized(usedBytes) && (isNearLimit || cap(data) > maxKeptSessionBytes)
+	if targetBytes := min(max(4*usedBytes, guaranteedSessionBytes), maxBytes); cap(data) < min(2*usedBytes, targetBytes) || shouldShrink {
 		data, offsets = make([]byte, 0, targetBytes), nil
 	}
 	for _, offset := range l.offsets[l.firstIndex:] {
@@ -89,7 +92,7 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 		if s.account.outcomeBytes >= maxUserBytes || t.outcomeBytes >= maxTableBytes {
 			maxBytes = max(previousBytes, guaranteedSessionBytes)
 		}
-		hasRoom = log.reserveBytes(requiredBytes, maxBytes)
+		hasRoom = log.reserveBytes(requiredBytes, maxBytes, isNearLimit)
 		t.chargeOutcomes(s, cap(log.data)-previousBytes)
 	}
 	if hasRoom {
