@@ -3,7 +3,7 @@
 **Problem.** At `fleet --client batch --rate 10` the generator computed on 14.5 of its 16 cores, and its send lag had a p99 of 70 to 290 ms, which counts in every latency.
 Behind host proxies it used 3 cores for 34,000 requests a second, on the proxies' cores.
 
-**Result.** A saturated shard serves 1.53 times as many batched requests with their deliveries, so each costs 35% less. Behind proxies the generator needs half the CPU time.
+**Result.** A saturated shard serves 1.5 to 1.6 times as many batched requests with their deliveries, so each costs 35 to 38% less. That is from one shard: no run at full size was made. Behind proxies the generator needs half the CPU time.
 The requests, their schedule, the instants of each latency and the checks are unchanged.
 
 ## Where the time goes
@@ -33,8 +33,9 @@ The table has the ratio of their throughputs, in three such pairs (`fleet --clie
 | **The batch encoder finds a caller by its client ID,** instead of hashing its token. Proxies use that encoder too | 1.12, 1.03, 1.01 |
 | **The streams and watchers of the next 16 frames are prefetched** | 1.09, 1.05, 1.04 |
 | All, against `c677ac27` | 1.54, 1.53, 1.52 |
+| The final code, without the lookahead and with a later replica, against the former generator; four pairs | 1.62, 1.61, 1.57, 1.58 |
 
-The last four rows were measured with the lookahead below, which is neutral.
+The four rows from the Zipf inversion on were measured with the lookahead below, which is neutral.
 
 **The load is the same.** The order of the draws is untouched, and `TestApproximationChangesNoRank` compares the ranks. At 343,000 requests a second, in three alternating runs, the generator had sent 70,000 to 82,000 TCP segments
 3.6 s into the load before the changes, and 85,000 to 88,000 after: a shard that is behind less often makes smaller batches. The replica took 2.2 to 2.7 µs per request before, and 2.4 to 2.6 after.
