@@ -50,6 +50,11 @@ var speculationMutations = []mutation{
 		suite{packagePath: "./test/proxy", testPattern: "QuorumOfEachSpeculativeResponse"},
 	},
 	{
+		"speculative read of a key has no condition", "internal/service/executor/batch_reads.go",
+		"results, first.quorum)", "results, nil)",
+		suite{packagePath: "./test/proxy", testPattern: "QuorumOfEachSpeculativeResponse"},
+	},
+	{
 		"speculative read accepts any term", "internal/transport/batchrpc/speculation.go",
 		"a.report == report &&", "a.report.Incarnation == report.Incarnation &&",
 		deposedLeader,

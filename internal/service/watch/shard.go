@@ -108,6 +108,10 @@ func (s *shard) postTask(flushQueue *rpc.FlushQueue, task func()) {
 
 // RunFlush runs one quantum.
 func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
+	// Reads precede events, unless those may hand a lock over.
+	if s.grantCount == s.hub.grantCount.Load() && flushQueue.TryPostpone(s) {
+		return
+	}
 	s.inboxMutex.Lock()
 	tasks := s.inbox
 	s.inbox = s.spareInbox
@@ -166,9 +170,13 @@ func (s *shard) planQuantum(hasOverdueInput bool) {
 // getDeliveryCost returns the quantum's budget for live deliveries, and for their socket writes. A send to one of thousands of Watch
 // streams misses the cache and often costs a packet, so a whole quantum of them would delay reads by milliseconds (journal/loop-scheduling.md).
 func (s *shard) getDeliveryCost() int {
-	const streamCostDivisor = 4
+	const streamCostDivisor, sharedWriteCostDivisor = 4, 2
 	if s.feedCount.Load() > 0 {
 		return s.quantumCost
+	}
+	// A large fan-out over few sockets would otherwise take several times the pause between rounds.
+	if s.flushQueue.SharesWrites() && s.nextDeliveryIndex < len(s.deliveries) && len(s.deliveries[s.nextDeliveryIndex].group.liveWatchers) > s.limits.QuantumCost {
+		return max(s.quantumCost/sharedWriteCostDivisor, 1)
 	}
 	return max(s.quantumCost/streamCostDivisor, 1)
 }

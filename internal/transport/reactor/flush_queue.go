@@ -157,6 +157,19 @@ func (q *FlushQueue) DeferUntilQuantumEnd(task Flusher) {
 	}
 }
 
+// SharesWrites reports whether q's poller is busy with few sockets, whose writes each carry many messages.
+func (q *FlushQueue) SharesWrites() bool { return q.poller != nil && q.poller.sharesWrites }
+
+// TryPostpone reports whether the low-priority task that is running will be run again at the end of this iteration.
+// It does so if that task would delay the writes of the other tasks.
+func (q *FlushQueue) TryPostpone(task Flusher) bool {
+	isPostponed := q.SharesWrites() && q == &q.poller.lowPriorityQueue
+	if isPostponed {
+		q.poller.postponedTasks = append(q.poller.postponedTasks, task)
+	}
+	return isPostponed
+}
+
 func (q *FlushQueue) endQuantum() {
 	q.isInQuantum = false
 	for _, task := range q.quantumTasks {

@@ -56,6 +56,17 @@ func TestPacedPollerDefersOnlyLowPriorityWrites(t *testing.T) {
 	executor.Post(newTask("write"))
 	poller.Poll(new(FlushQueue), 0)
 	requireCalls("write", "read 4", "send write", "send read 4")
+
+	var deliverEvents FlusherFunc
+	deliverEvents = func(flushQueue *FlushQueue) {
+		if !flushQueue.TryPostpone(deliverEvents) {
+			newTask("events").RunFlush(flushQueue)
+		}
+	}
+	executor.PostAtLowPriority(deliverEvents)
+	executor.PostAtLowPriority(newTask("read 5"))
+	poller.Poll(new(FlushQueue), 0)
+	requireCalls("read 5", "send read 5", "events", "send events")
 }
 
 // deferringHandler records the order of its input and of the two tasks that each input defers.

@@ -91,6 +91,8 @@ type Poller struct {
 	spareTasks       []postedTask
 	// lowPriorityQueue holds the socket writes of low-priority tasks, also between iterations.
 	lowPriorityQueue FlushQueue
+	// postponedTasks are those of FlushQueue.TryPostpone.
+	postponedTasks []Flusher
 	// readBuffer has room for a socket's unconsumed input followed by new input.
 	readBuffer       []byte
 	ciphertextBuffer []byte
@@ -187,6 +189,10 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
 	p.handleNotifications(flushQueue)
 	flushQueue.Flush()
+	if len(p.postponedTasks) > 0 {
+		flushQueue.flushers, p.postponedTasks = p.postponedTasks, flushQueue.flushers
+		flushQueue.Flush()
+	}
 	return hasMoreWork || len(p.readySlots) > 0
 }
 
