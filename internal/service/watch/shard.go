@@ -175,7 +175,8 @@ func (s *shard) getDeliveryCost() int {
 		return s.quantumCost
 	}
 	// A large fan-out over few sockets would otherwise take several times the pause between rounds.
-	if s.flushQueue.SharesWrites() && s.nextDeliveryIndex < len(s.deliveries) && len(s.deliveries[s.nextDeliveryIndex].group.liveWatchers) > s.limits.QuantumCost {
+	hasLargeFanOut := s.nextDeliveryIndex < len(s.deliveries) && len(s.deliveries[s.nextDeliveryIndex].group.liveWatchers) > s.limits.QuantumCost
+	if hasLargeFanOut && s.flushQueue.SharesWrites() {
 		return max(s.quantumCost/sharedWriteCostDivisor, 1)
 	}
 	return max(s.quantumCost/streamCostDivisor, 1)
