@@ -55,6 +55,16 @@ var speculationMutations = []mutation{
 		suite{packagePath: "./test/proxy", testPattern: "QuorumOfEachSpeculativeResponse"},
 	},
 	{
+		"batched read of a key needs no permission", "internal/state/fsm/query.go",
+		"if !user.CanRead(key, nil) {", "if user == nil {",
+		suite{packagePath: "./test/proxy", testPattern: "BatchedReadOfKeyNeeds"},
+	},
+	{
+		"batched read of a key ignores its message's limit", "internal/service/executor/batch_reads.go",
+		"b.allowance.usedResponseBytes += byteCount", "",
+		suite{packagePath: "./test/proxy", testPattern: "MessagesOfOneBarrier"},
+	},
+	{
 		"speculative read accepts any term", "internal/transport/batchrpc/speculation.go",
 		"a.report == report &&", "a.report.Incarnation == report.Incarnation &&",
 		deposedLeader,
