@@ -37,3 +37,23 @@ Entries and frames are now copied up to 32 KiB instead of 4, because the frames 
 
 **The store's growth** is not garbage. The heap's goal is now the live heap of the last cycle, plus that growth, plus the same headroom as before. The peak with a full history is unchanged, and so is the rate of cycles then:
 this change helps only while the history fills, which takes about two minutes at that rate, or while the data grows.
+
+**Smaller sources.** Expired event chunks and the log's blocks are now reused, and an outcome buffer of up to 32 KiB no longer shrinks between bursts. With a history of 64 MiB and 104,000 writes a second,
+two replicas allocated 74 and 73 MB in 10 s before, and three 67, 65 and 64 afterwards. Event chunks fell from 11 MB to none, and outcomes from 4.6 to 2.2, while the pollers' share rose with the bursts of that run.
+Slabs are 38 MB of the remainder, and [stay on the heap](memory-settings.md#the-arena-decided).
+
+At full size, five replicas made 7 and 10 cycles in two runs of 38 s before the first two changes, and 4 and 1 in two runs of 30 s afterwards.
+
+## What marking scans
+
+A replica with 8 million keys and 12,000 workers has 340,000 objects. The tree's leaves and separators are 52% of them, watches and streams about 30%, and the chunks of the other indexes 8%.
+Marking took 20 to 30 ms of CPU time without clients, and 55 to 60 with them. So it cannot be made nearly free in the store alone.
+Merging a leaf's four objects into two might save a fifth of a cycle, and was not built.
+
+Assists were no cause: they took at most 5 ms of a cycle under `fleet`.
+
+## Costs
+
+- A change of the heap's goal stops the world, now about every 8 s while the history fills at rate 5. That pause was not measured alone.
+- A start copies the recovered entries below 32 KiB instead of 4, so those exist twice until the next cycle.
+- Puts on three replicas of one core, thousands a second with the limit of 4 KiB and of 32: values of 8 KiB, 4.2, 4.5, 4.3 and 4.4, 4.5, 4.4; values of 1 KiB, 92, 103, 89 and 77, 101, 98.

@@ -59,3 +59,42 @@ Apply gets the core only above 90%, and only if the pollers' cores would then be
 
 Batching clients look closed-loop, so the existing test for an open-loop load does not cover them. A longer cycle can cost closed-loop writers throughput. That is why the rule needs reads, and why it is
 proportional: it ends before the core is half idle. Without reads, and with several service cores, nothing has changed.
+
+The rule itself has no alternating comparison at full size. The one attempt met 8 to 9.6 cores of steal, with read medians of 20 to 40 ms in every variant. It showed only that apply had the core for 1 to 3% of the time at rate 5.
+On one replica, `put`, `txn`, `queued-locks` and `work-queue` made at most 480 barriers a second, so the rule does not affect them. Closed-loop readers beside closed-loop writers were not measured.
+
+## Apply
+
+`BenchmarkWriteMix/fleet`, in ns per command. The builds of a row shared one core, on three cores at once, which leaves about 1% of noise.
+
+| Change, alone | Before | After |
+|---|---|---|
+| All fixes since `5fa978d6` | 636, 635, 633 | 652, 650, 651 |
+| **The tables' size is published once per run of commands,** and not after each | 652, 650, 651 | 644, 637, 638 |
+| **`hasReadResult` declares its reader before the loop** | 645, 640, 643 | 623, 619, 626 |
+| **`findPath` and `unpackKind` build no temporary struct** | 623, 619, 626 | 615, 607, 610 |
+
+So apply is now about 4% faster than in 0.5. The guess that metering each put was the fixes' cost was wrong: `meterPut` is not among the 75 costliest functions.
+The last two rows were stalls of a 16-byte load that follows narrower stores. Go copies the variable of `for reader := NewReader(data); reader.Next(); {` in each iteration.
+Atomic stores are another 10%, and prefetches 5%. No other line has 2%.
+
+A trace of every step of apply above its proportional time, in two runs of one replica at rate 5 with snapshots, found long steps only beside a collection or at the end of the run. So a capture is no stall.
+The runs had a history of 384 MiB, and it was not checked how many compactions they included.
+
+## What failed
+
+Five replicas of one core each, with a cycle of 600 µs and 65,000 or 87,000 writes a second, on a shared Intel machine. The variants alternated every 200 ms.
+
+| Variant | Result |
+|---|---|
+| [A follower forwards commands only with a response](experiments/write-path/forward-with-responses.patch) | 0.07 and 0.11 of 1.8 cores less while two other variants alternated too. Alone: 2.18, 2.33, 2.60 against 2.23, 2.32, 2.59 cores, so that gain was chance |
+| No term queries | 0.17 cores less, and reads 0.55 ms slower |
+| A follower reports a sync only in its next step | 0.07 cores less, and writes 0.65 ms slower |
+| Apply yields its core every 150 µs; a cycle of 900 µs | Run only under the steal above, so unknown |
+
+## What stands in the way
+
+- **Rate 10.** Apply takes 1.8 µs per write on the AMD machine, so 0.78 of its core, and consensus and storage about 0.2 with the longest cycle. That leaves nothing with which to catch up.
+  Its profile is flat, and [a decoding thread](apply-time.md#after-bursts) has failed before.
+- **The shared disk.** Syncs above 4 ms took 0.8 to 14% of the time in runs with under 2 cores of steal, on all replicas at once. A run whose share is high misses the objective for writes.
+  In the runs with steal, their starts were no more frequent beside the removal of a file, a snapshot's sync or the zero fill than at other times. A quiet host was not traced for that.

@@ -33,7 +33,8 @@
 //     forwards it.
 //  3. The leader appends it as one entry, and saves it while it sends it to the followers.
 //  4. The entry commits once a majority has synced it. Each replica has one WAL write outstanding; whatever arrives
-//     meanwhile joins the next one. Under a high open-loop load, WAL writes start at least 1 ms apart.
+//     meanwhile joins the next one. Under a high open-loop load, WAL writes start at least 1 ms apart. A busy
+//     replica with one service core and frequent reads spaces them by up to 1.5 ms, and lengthens its cycle.
 //  5. Every replica applies the entry. The one that proposed it returns each group of results to its poller.
 //
 // Small commands overtake the large ones of other clients. Large commands also wait for a healthy follower that falls
