@@ -48,7 +48,13 @@ At full size, five replicas made 7 and 10 cycles in two runs of 38 s before the 
 
 A replica with 8 million keys and 12,000 workers has 340,000 objects. The tree's leaves and separators are 52% of them, watches and streams about 30%, and the chunks of the other indexes 8%.
 Marking took 20 to 30 ms of CPU time without clients, and 55 to 60 with them. So it cannot be made nearly free in the store alone.
-Merging a leaf's four objects into two might save a fifth of a cycle, and was not built.
+[Fewer objects per leaf](experiments/write-path/leaf-objects.patch) failed. Three builds shared a core, on three cores at once, and marked a store of 8 million keys in these median times:
+
+| Variant | ms |
+|---|---|
+| As it is | 90, 93, 94 |
+| One object for a branch's bounds | 85, 97, 89 |
+| And a leaf's slots in its node | 107, 120, 100 |
 
 Assists were no cause: they took at most 5 ms of a cycle under `fleet`.
 

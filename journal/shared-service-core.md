@@ -78,7 +78,7 @@ So apply is now about 4% faster than in 0.5. The guess that metering each put wa
 The last two rows were stalls of a 16-byte load that follows narrower stores. Go copies the variable of `for reader := NewReader(data); reader.Next(); {` in each iteration.
 Atomic stores are another 10%, and prefetches 5%. No other line has 2%.
 
-A trace of every step of apply above its proportional time, in two runs of one replica at rate 5 with snapshots, found long steps only beside a collection or at the end of the run. So a capture is no stall.
+A trace of every step of apply above its proportional time, in two runs of one replica at rate 5 with snapshots, found none at a capture. Long steps came at the end of each run, and in one also at about the time of a collection.
 The runs had a history of 384 MiB, and it was not checked how many compactions they included.
 
 ## What failed
