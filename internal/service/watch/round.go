@@ -10,8 +10,12 @@ import (
 	"quorate/internal/wire"
 )
 
-// deliveryGroupLength is the number of watchers whose cache misses overlap.
-const deliveryGroupLength = 2 * cacheline.GroupLength
+const (
+	// deliveryGroupLength is the number of watchers whose cache misses overlap.
+	deliveryGroupLength = 2 * cacheline.GroupLength
+	// A quantum that starts to serve a group serves a multiple of minQuantumWatchers, or all.
+	minQuantumWatchers = 16
+)
 
 // liveState is the part of a shard that serves live watchers. A round is one scan of
 // new events followed by all sends that result from it, and may take several quanta.
@@ -101,8 +105,9 @@ func (s *shard) sendDeliveries() {
 	prefetchedCount := 0
 	for s.remainingCost = s.getDeliveryCost(); s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
 		d := &s.deliveries[s.nextDeliveryIndex]
-		for d.countRemainingWatchers() > 0 {
-			if s.remainingCost <= 0 {
+		for sentCount := 0; d.countRemainingWatchers() > 0; sentCount++ {
+			// A few large responses use up the budget, and a paced poller sleeps between quanta.
+			if s.remainingCost <= 0 && sentCount%minQuantumWatchers == 0 {
 				return
 			}
 			if prefetchedCount == 0 {
