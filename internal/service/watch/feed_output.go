@@ -243,9 +243,12 @@ func (f *feed) answerFetch(r *pageRead) {
 
 // updateSuspension leaves a congested link to the fetches of g while the proxy has no use for its live events.
 // Each event would otherwise be sent twice, and a link with less than twice their rate would never recover.
+// A proxy does so on any link, which spares a starved host proxy the second decompression (journal/starved-host-deliveries.md).
 func (f *feed) updateSuspension(g *group, allowsGaps bool) {
 	f.suspendedGroups = deleteGroup(f.suspendedGroups, g)
-	if allowsGaps && f.stream.shard.now < f.congestionEndTime && len(f.suspendedGroups) < maxGapCount/2 && len(g.Key)+len(g.End) <= maxGapBytes {
+	owner := f.stream.shard
+	maySuspend := owner.now < f.congestionEndTime || owner.hub.options.ForwardsSubscriptions
+	if allowsGaps && maySuspend && len(f.suspendedGroups) < maxGapCount/2 && len(g.Key)+len(g.End) <= maxGapBytes {
 		f.suspendedGroups = append(f.suspendedGroups, g)
 	}
 }
