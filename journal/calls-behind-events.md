@@ -34,7 +34,7 @@ Later alternating runs, on a busier machine:
 | Only the hold | 569, 381, 379 | 4.0, 4.5, 4.1 |
 | Both; the first five also have later changes | 688, 692, 627, 844, 412, 598, 416, 397 | 3.0, 3.2, 3.5, 2.8, 5.3, 3.4, 4.1, 4.0 |
 
-**The target of 250 is missed, and the hold costs the starved machine about a quarter of its deliveries.** The guess is that a held watcher leaves the position of the others, and needs pages of its own. That was not traced.
+**The target of 250 is missed, and the hold costs the starved machine about a quarter of its deliveries.** The guess is that a held watcher leaves the position of the others, and needs pages of its own. [A later trace](starved-host-deliveries.md) confirmed it.
 It was kept, because those watchers are seconds late without it too, and the other machines' watchers are not.
 
 ## A full link

@@ -17,4 +17,4 @@ The host was not quiet at first. The machine's CPUs waited 1,269, 229 and 1 s fo
 | | Server µs per request | 35, 36, **34** | 36, 35, **34** |
 | Deployed `fleet --scale 0.1` | Read p99, ms | 51, 63, **5.3** | 48, 14, **5.1** |
 
-No cost shows above the noise. These workloads have small values, and no full quota. Jobs of 1 MiB are about 8% slower ([queue-item-reservation](queue-item-reservation.md)). The wait of a proxy's limited lists for earlier puts ([read-after-group-grant](read-after-group-grant.md)) was not timed alone.
+No cost shows above the noise. These workloads have small values, and no full quota. Jobs of 1 MiB are about 8% slower ([queue-item-reservation](queue-item-reservation.md)). The wait of a proxy's limited lists for earlier puts ([read-after-group-grant](read-after-group-grant.md)) is timed in [proxy-call-cost](proxy-call-cost.md).

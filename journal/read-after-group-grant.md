@@ -14,7 +14,7 @@
 
 **Fix.** A range whose response lists a key of a contender's form is read again after the writes that were unsettled at its start. A response that can hide keys cannot be judged, so these ranges follow all earlier puts at once: those with a limit, a filter or `count_only`, those in a Txn, and large ones.
 
-**Cost.** None for puts and reads of one key. Beside unsettled puts, a plain range pays a scan of its response's keys, one that lists contenders a second read, and the other kinds a wait of up to one commit. The time was not measured.
+**Cost.** None for puts and reads of one key. Beside unsettled puts, a plain range pays a scan of its response's keys, one that lists contenders a second read, and the other kinds a wait of up to one commit. [proxy-call-cost](proxy-call-cost.md) has the times, and exempts the puts with a lease.
 
 **A regression.** The rule first applied to serializable reads without a quorum too. A tester (a model) that wrote none of the code showed that one unanswered put then failed paged lists of any prefix until a quorum returned. Those reads, which may be arbitrarily old, now follow only direct conflicts (`TestSerializableReadNeedsNoQuorum`).
 
