@@ -46,7 +46,9 @@ def main() -> None:
             [os.environ.get("BENCH", "bin/quorate-bench"), "run-local", "-q", "--topology", "deployed", "--output-dir", directory, *cluster_flags,
              "--", "fleet", "--scale", "0.1", "--duration", f"{seconds}s", *fleet_flags], stdout=subprocess.PIPE, text=True)
         cores = ["-C", os.environ["PERF_CORES"]] if "PERF_CORES" in os.environ else ["-a"]
-        perf = subprocess.Popen(["perf", "record", "-q", *cores, "-e", "cpu-clock:I", "-k", "CLOCK_MONOTONIC", "-F", str(FREQUENCY), "-o", directory + "/perf"])
+        # The servers run a temporary copy of the program.
+        subprocess.run(["perf", "buildid-cache", "-a", "bin/quorate"], check=True)
+        perf = subprocess.Popen(["perf", "record", "-q", "--buildid-mmap", *cores, "-e", "cpu-clock:I", "-k", "CLOCK_MONOTONIC", "-F", str(FREQUENCY), "-o", directory + "/perf"])
         tiers: dict[int, str] = {}
         while bench.poll() is None:
             if len(tiers) < 30:
@@ -75,7 +77,7 @@ def main() -> None:
                 if re.search(pattern, symbol):
                     counts[tier[:2] + "." + kind] += 1
     loaded = [index for index in sorted(intervals) if all(intervals.get(index - step, {}).get("rack", 0) > 8 for step in range(6))]
-    measured = range(loaded[-1] - int(seconds / INTERVAL_SECONDS), loaded[-1] - 5)
+    measured = range(loaded[-1] - int(seconds / INTERVAL_SECONDS), loaded[-1] - 15)
     total = sum((intervals[index] for index in measured), collections.Counter())
     print("mean ms per interval", *(f"{name}{count / len(measured):.1f}" for name, count in total.most_common() if count > 0.2 * len(measured)))
     deviation = {index: sum(abs(intervals[index][name] - total[name] / len(measured)) for name in total if name != "gen") for index in measured}
