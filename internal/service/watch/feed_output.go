@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
@@ -180,19 +181,35 @@ func (f *feed) flushFeed() bool {
 	f.sentRevision = f.update.Header.Revision
 	f.setUnchangedRevisions()
 	f.update.HasContenderStates = f.hasContenderStates()
+	flushQueue := f.selectUpdateQueue()
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.counts.eventCount += uint64(f.eventCount)
 	f.dropEvents()
 	f.update, f.hasUpdate = wire.FeedResponse{}, false
 	owner.messagePage = Page{Events: owner.message, IsTransient: true}
-	return f.sendPage(&owner.messagePage, len(owner.message))
+	return f.sendPage(flushQueue, &owner.messagePage, len(owner.message))
+}
+
+// selectUpdateQueue lets an update wait that has only a few ordinary events. A grant or mark has a contender's state.
+func (f *feed) selectUpdateQueue() *rpc.FlushQueue {
+	owner, update := f.stream.shard, &f.update
+	isAwaited := update.IsRefreshed || len(update.Replies)+len(update.RevokedIDs)+len(update.Gaps)+len(update.Events) > 0
+	if owner.flushQueue.SpreadQueue == nil || isAwaited || !f.isLive() || f.spanBytes > maxDelayedBytes {
+		return owner.flushQueue
+	}
+	for _, span := range f.spans {
+		if wire.MayHaveContenderState(owner.roundEvents[span.offset:span.endOffset]) {
+			return owner.flushQueue
+		}
+	}
+	return owner.flushQueue.SpreadQueue
 }
 
 // sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.
-func (f *feed) sendPage(page *Page, byteCount int) bool {
+func (f *feed) sendPage(flushQueue *rpc.FlushQueue, page *Page, byteCount int) bool {
 	owner := f.stream.shard
 	owner.counts.responseCount++
-	sentBytes := f.stream.sendParts(owner.flushQueue, page.Events[:byteCount], 0)
+	sentBytes := f.stream.sendParts(flushQueue, page.Events[:byteCount], 0)
 	if f.blockTime = 0; sentBytes < byteCount {
 		f.markBlocked()
 		f.unsentPage = owner.holdPage(page)
@@ -236,7 +253,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	response.HasContenderStates = f.hasContenderStates()
 	owner.message = response.AppendPrefix(owner.message[:0])
 	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
-	f.sendPage(page, byteCount)
+	f.sendPage(owner.flushQueue, page, byteCount)
 	r.endRead()
 	s.addQueuedBytes(-requestOverheadBytes)
 }

@@ -26,6 +26,8 @@ type harness struct {
 	now    time.Duration
 	tasks  []rpc.Flusher
 	timers []fakeTimer
+	// spreadQueue is the SpreadQueue of the quanta.
+	spreadQueue *rpc.FlushQueue
 
 	// barriers holds the completions of RequestGrant while holdsBarriers is set.
 	holdsBarriers     bool
@@ -95,7 +97,7 @@ func (h *harness) advanceTime(elapsed time.Duration) {
 		}
 		return timer.fireTime <= h.now
 	})
-	var flushQueue rpc.FlushQueue
+	flushQueue := rpc.FlushQueue{SpreadQueue: h.spreadQueue}
 	for ; len(h.tasks) > 0; h.tasks = h.tasks[1:] {
 		h.tasks[0].RunFlush(&flushQueue)
 		flushQueue.Flush()

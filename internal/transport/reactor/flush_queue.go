@@ -36,6 +36,8 @@ type FlushQueue struct {
 	// IsDelayed marks a queue that is flushed late, in the expectation that other writes carry its messages.
 	// Its flush skips the connections that were written meanwhile, whatever they have queued since.
 	IsDelayed bool
+	// SpreadQueue, if not nil, takes socket writes that may wait for maxSpreadTime. The queues of a poller have one while it paces its clients.
+	SpreadQueue *FlushQueue
 
 	flushers []Flusher
 	// states holds one pointer for each type argument of GetQueueState.

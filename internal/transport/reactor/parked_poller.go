@@ -34,23 +34,38 @@ type parkedPoller struct {
 	decisionTime         time.Duration
 	// clientPollTime is when a paced poller next reads its clients.
 	clientPollTime time.Duration
+	spreadWrites   spreadWrites
 }
 
 func newParkedPoller(poller *Poller, group *Group) *parkedPoller {
 	poller.tracksOverdueInput = true
-	return &parkedPoller{Poller: poller, group: group, pacer: eventloop.Pacer{MinEventsPerSecond: busyEventsPerSecond}}
+	return &parkedPoller{
+		Poller: poller, group: group, pacer: eventloop.Pacer{MinEventsPerSecond: busyEventsPerSecond},
+		spreadWrites: spreadWrites{queue: FlushQueue{IsDelayed: true, poller: poller}},
+	}
 }
 
 func (g *Group) runInScheduler(poller *Poller) {
 	p := newParkedPoller(poller, g)
 	for !g.isClosing.Load() {
 		if p.pacesClients {
+			p.setSpreadQueue(&p.spreadWrites.queue)
 			p.priorityEpoll.RunInScheduler(p.runPacedIteration)
-			p.omitsClients = false
+			p.endPacing()
 		} else {
 			p.epoll.RunInScheduler(p.runUnpacedIteration)
 		}
 	}
+}
+
+func (p *parkedPoller) setSpreadQueue(queue *FlushQueue) {
+	p.flushQueue.SpreadQueue, p.lowPriorityQueue.SpreadQueue = queue, queue
+}
+
+func (p *parkedPoller) endPacing() {
+	p.omitsClients = false
+	p.setSpreadQueue(nil)
+	p.spreadWrites.queue.Flush()
 }
 
 func (p *parkedPoller) runUnpacedIteration() (wakeTime time.Duration, isDone bool) {
@@ -75,6 +90,9 @@ func (p *parkedPoller) runPacedIteration() (wakeTime time.Duration, isDone bool)
 	if !p.runIteration(epoll.Wait(p.events[:], 0)) {
 		p.priorityEpoll.Interrupt()
 	}
+	if !p.omitsClients {
+		p.spreadWrites.flushDueWrites(now)
+	}
 	return min(p.clientPollTime, p.getNextTimerTime()), !p.pacesClients || p.group.isClosing.Load()
 }
 
@@ -89,6 +107,9 @@ func (p *parkedPoller) runIteration(events []unix.EpollEvent) (isIdle bool) {
 			timeout = p.limitTimeout(NoDeadline)
 		}
 		hasMoreWork = p.handleEvents(&p.flushQueue, p.waitDuringDeferral(timeout))
+		if !p.omitsClients {
+			p.spreadWrites.flushDueWrites(p.now)
+		}
 	}
 	if p.now-p.decisionTime >= pacingDecisionInterval {
 		p.decisionTime = p.now
