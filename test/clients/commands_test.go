@@ -67,7 +67,7 @@ func TestKeyCommands(t *testing.T) {
 		{"__complete get a", 0, "a\nab\n:4.*"},
 		{"del a --if-value 1", 2, ".*nothing written.*"},
 		{"del a --prefix", 0, "2"},
-		{"watch a --prefix --after-revision 2 --count 3", 0, "3\tPUT\ta\t2\n4\tPUT\tab\t.*\n5\tDELETE\ta"},
+		{"watch a --prefix --after-revision 2 --count 3", 0, "3\tPUT\ta\t2\n4\tPUT\tab\t.*\n5\tDELETE\ta\n5\tDELETE\tab"},
 		{"watch a --after-revision 4 --count 1 --json", 0, regexp.QuoteMeta(`{"type":"DELETE","key":"a","mod_revision":5}`)},
 		{"put a 1 --lock-key l --fencing-token 3", 76, ".*is not held with fencing token 3"},
 		{"put a 1 --lease=", 1, `.*--lease "" is not a hexadecimal lease ID`},
