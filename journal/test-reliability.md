@@ -55,6 +55,6 @@ Dividing the Python suite among several processes was rejected, because all of i
 
 `TestConcurrentListsAreCurrentAndAuthorized` had found [a bug](revoked-list-reset.md).
 
-`TestBurstOfDistantClientsDelaysNoOther` measured the wait for a core. Beside ten busy loops on two cores, its longest put took 84 to 263 ms in five runs, and 55 to 217 ms with clients that are not distant at all. It and its sibling keep their limit of 150 ms, but deduct the longest run-queue wait of one thread in each of the three processes. The burst then stayed below 1 ms in 12 runs beside those loops. With PINGs over TCP restored, both tests failed in all four runs of each, two of them beside the loops, at 227 to 1,943 ms. Without the loops, the deduction was about 25 ms on shared cores.
+`TestBurstOfDistantClientsDelaysNoOther` measured the wait for a core. Beside ten busy loops on two cores, its longest put took 84 to 263 ms in five runs, and 55 to 217 ms with clients that are not distant at all. Deducting the longest run-queue wait of one thread in each process made it pass there. A reviewer found that this can hide a real delay, so it was undone: the test needs cores that are not oversubscribed.
 
 In `test_lock_ends_without_renewals` the stopped replica vanished without a log line, just as the shell that had started the run exited. A process group that loses its parent while a member is stopped gets SIGHUP. A parent that exits at that moment reproduced the same failure, and the replica's status was SIGHUP. With that signal ignored, the replica survived. Why pytest itself outlived the signal was not traced. Nothing was changed: run the tests in the foreground, or under `setsid`.

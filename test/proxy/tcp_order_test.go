@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -119,7 +117,7 @@ func TestFirstWritesOfDistantClientsDelayNoOther(t *testing.T) {
 			return err
 		})
 	}
-	checkLocalPutLatency(t, local, put, &writers, os.Getpid(), proxy.GetPID(), c.Replicas[0].GetPID())
+	checkLocalPutLatency(t, local, put, &writers)
 }
 
 func TestBurstOfDistantClientsDelaysNoOther(t *testing.T) {
@@ -140,54 +138,19 @@ func TestBurstOfDistantClientsDelaysNoOther(t *testing.T) {
 			return err
 		})
 	}
-	checkLocalPutLatency(t, local, put, &writers, os.Getpid(), proxy.GetPID(), c.Replicas[0].GetPID())
+	checkLocalPutLatency(t, local, put, &writers)
 }
 
-// readRunQueueTimes returns the time for which each thread of processID has waited for a core, by its path in /proc.
-// It is empty if the kernel does not count that.
-func readRunQueueTimes(processID int) map[string]time.Duration {
-	times := map[string]time.Duration{}
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", processID)) // The pattern is valid.
-	for _, path := range paths {
-		var runTime, waitTime time.Duration
-		content, _ := os.ReadFile(path) // A thread that has exited has no content.
-		if _, err := fmt.Sscan(string(content), &runTime, &waitTime); err == nil {
-			times[path] = waitTime
-		}
-	}
-	return times
-}
-
-// measureLatency returns the duration of run without the longest wait for a core of one thread of each of processIDs.
-func measureLatency(processIDs []int, run func()) time.Duration {
-	var startTimes []map[string]time.Duration
-	for _, processID := range processIDs {
-		startTimes = append(startTimes, readRunQueueTimes(processID))
-	}
-	startTime := time.Now()
-	run()
-	latency := time.Since(startTime)
-	for index, processID := range processIDs {
-		var maxWaitTime time.Duration
-		for path, waitTime := range readRunQueueTimes(processID) {
-			maxWaitTime = max(maxWaitTime, waitTime-startTimes[index][path])
-		}
-		latency -= maxWaitTime
-	}
-	return latency
-}
-
-// checkLocalPutLatency takes the processIDs that a put passes through.
-func checkLocalPutLatency(
-	t *testing.T, local pb.KVClient, put *pb.PutRequest, writers *errgroup.Group, processIDs ...int,
-) {
+func checkLocalPutLatency(t *testing.T, local pb.KVClient, put *pb.PutRequest, writers *errgroup.Group) {
 	ctx := newContext(t)
 	var maxLatency time.Duration
 	for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
-		maxLatency = max(maxLatency, measureLatency(processIDs, func() { testutil.RequireResult(local.Put(ctx, put))(t) }))
+		startTime := time.Now()
+		testutil.RequireResult(local.Put(ctx, put))(t)
+		maxLatency = max(maxLatency, time.Since(startTime))
 	}
 	if testutil.RequireNoError(t, writers.Wait()); maxLatency > 150*time.Millisecond {
-		t.Errorf("a local put took %v besides its waits for a core, expected at most 150ms", maxLatency)
+		t.Errorf("a local put took %v, expected at most 150ms", maxLatency)
 	}
 }
 
