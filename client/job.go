@@ -31,7 +31,6 @@ type Job struct {
 	// Attempt is 1 for the item's first claim.
 	Attempt int32
 
-	queue *Queue
 	// workerCtx is that of the Work call that runs the job, or nil. Until it ends, a completion also claims the next
 	// job.
 	workerCtx context.Context
@@ -48,13 +47,12 @@ type Job struct {
 	unansweredErr error
 }
 
-func newJob(queue *Queue, claim *Lock) *Job {
+func newJob(claim *Lock) *Job {
 	item := claim.grant.job.GetItem()
 	return &Job{
 		Lock:    claim,
 		Item:    Item{ID: string(item.GetId()), Value: string(item.GetValue()), Priority: item.GetPriority()},
 		Attempt: claim.grant.job.GetAttempt(),
-		queue:   queue,
 	}
 }
 
@@ -97,17 +95,11 @@ func (j *Job) CompleteFenced(ctx context.Context, locks []*Lock, operations ...c
 			Operations: converted, Fences: fences,
 		})
 	})
-	if isPermissionDenied(err) && j.isDenialOfItem(ctx, converted) {
-		err = fmt.Errorf("%w: %w", err, errItemDenied)
-	}
 	if err != nil {
 		if IsWorkerRejection(err) {
 			j.rejection.Store(&err)
 		}
 		return err
-	}
-	if len(operations) > 0 {
-		j.queue.lastCompletedID.Store(new(j.ID))
 	}
 	// This only frees the client's state, and a lease of the job's own, which otherwise expires.
 	_ = j.Unlock()

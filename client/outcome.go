@@ -49,31 +49,22 @@ var workerRejectionPrefixes = []string{
 
 // IsWorkerRejection reports whether err is a rejection by the cluster that a worker would also get for further jobs:
 // a denied permission or login, a full quota, or ErrDefinitionMismatch. A worker that continued after it would move
-// the whole queue to the dead letters. It is false for a request that is too large for a quota with room for others,
-// and for a completion whose keys are denied, but would be permitted with the ID of another item.
+// the whole queue to the dead letters. It is false for a request that is too large for a quota with room for others.
 func IsWorkerRejection(err error) bool {
-	message := getRejectionMessage(err)
-	if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, errItemDenied) || isOversizedRequest(message) {
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return false
+	}
+	var message string
+	if etcdErr, isEtcd := errors.AsType[rpctypes.EtcdError](err); isEtcd {
+		message = etcdErr.Error()
+	} else if statusErr, isStatus := errors.AsType[statusError](err); isStatus {
+		message = statusErr.GRPCStatus().Message()
+	}
+	if isOversizedRequest(message) {
 		return false
 	}
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(message, prefix) }
 	return errors.Is(err, ErrDefinitionMismatch) || slices.ContainsFunc(workerRejectionPrefixes, hasPrefix)
-}
-
-// getRejectionMessage returns the message of the status in err, or "" if there is none.
-func getRejectionMessage(err error) string {
-	if etcdErr, isEtcd := errors.AsType[rpctypes.EtcdError](err); isEtcd {
-		return etcdErr.Error()
-	}
-	if statusErr, isStatus := errors.AsType[statusError](err); isStatus {
-		return statusErr.GRPCStatus().Message()
-	}
-	return ""
-}
-
-func isPermissionDenied(err error) bool {
-	return !errors.Is(err, ErrOutcomeUnknown) &&
-		strings.HasPrefix(getRejectionMessage(err), rpctypes.ErrPermissionDenied.Error())
 }
 
 var quotaUsePattern = regexp.MustCompile(` is exceeded: (\d+) of (\d+) bytes are used, and the request adds (\d+)$`)

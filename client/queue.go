@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,8 +32,6 @@ type Queue struct {
 
 	client *Client
 	name   string
-	// lastCompletedID is nil, or is the ID of the last item that a job of this Queue has completed with operations.
-	lastCompletedID atomic.Pointer[string]
 }
 
 // Queue makes no request.
@@ -159,7 +156,7 @@ func (q *Queue) claimJob(ctx context.Context, request acquisition, queued *Lock)
 	if err != nil {
 		return nil, err
 	}
-	return newJob(q, claim), nil
+	return newJob(claim), nil
 }
 
 // workerResponse is the response to Claim or Complete.

@@ -59,7 +59,7 @@ func (s *Session) AdoptJob(ctx context.Context) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newJob(s.client.Queue(claim.Name), claim), nil
+	return newJob(claim), nil
 }
 
 // adoptContenders polls, because a session does not know the key that it could watch.

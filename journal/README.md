@@ -449,7 +449,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [command-with-epoch](command-with-epoch.md) | A timed-out completion overwrote a later write |
-| [denied-result](denied-result.md) | An item whose result was denied stopped every worker |
+| [denied-result](denied-result.md) | An item whose result is denied stops every worker: a reverted fix |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
 | [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |

@@ -1,4 +1,4 @@
-# An item whose result was denied stopped every worker
+# An item whose result is denied stops every worker
 
 **Found by** the author of the [fix for rejected completions](rejected-completion.md), as its cost.
 
@@ -6,7 +6,7 @@
 
 **Cause.** One denial does not tell whether all results are denied, in which case counting attempts would move the whole queue to the dead letters.
 
-**Fix.** The worker asks the cluster. It puts the ID of another item into the denied keys, and sends their deletions as the `else` branch of a transaction without comparisons, which needs the permissions but writes nothing. If that is permitted and the job's own keys are not, the attempt counts and the worker continues. It tries the item that it has last completed, and up to 32 of the queue.
+**Failed fix (752e948a, reverted).** The worker asks the cluster. It puts the ID of another item into the denied keys, and sends their deletions as the `else` branch of a transaction without comparisons, which needs the permissions but writes nothing. If that is permitted and the job's own keys are not, the attempt counts and the worker continues. It tries the item that it has last completed, and up to 32 of the queue.
 
 | Rejected, by reasoning | Reason |
 |---|---|
@@ -14,8 +14,13 @@
 | Hold the claim and run the next jobs | It runs jobs only to learn a permission |
 | Try a random ID | It can fall into a permitted range that no real ID is in |
 
-**Cost.** Up to 34 commits after a denial, and one allocation per completion with operations in Go.
+**Why it was reverted.** A tester (a model) that wrote none of the code gave a worker the permission for one day's results. After one completed item of that day, the worker moved all 50 items of the next day to the dead letters, in the CLI and in Python. A permitted item proves nothing about the number of denied ones.
 
-**What remains.** A worker still stops if the key does not contain the ID (`TestKnownIssueDeniedResultKeyWithoutIDStopsEveryWorker`), or if all those other items are denied too.
+| Rejected repair, by reasoning | Reason |
+|---|---|
+| Try only queued items | One permitted item behind 31 denied ones costs all of those, and a worker of one tenant drains the items of the others |
+| Charge one item per successful completion | The same, more slowly. The denied item may be healthy, and another worker may have its permission |
 
-**Tests.** `TestDeniedResultUsesAttemptsOfItsItem`, `TestDenialIsThatOfItemOnlyIfAnotherResultIsPermitted`, `test_denied_result_uses_attempt_only_if_another_is_permitted`.
+**What remains.** Such an item stops each worker that takes it, with an error that names it, until an operator deletes it or grants the permission (`TestKnownIssueItemWithDeniedResultStopsEveryWorker`). No item is lost.
+
+**Test.** `TestDeniedResultsUseNoAttemptsBesidePermittedItem`.

@@ -8,6 +8,6 @@
 
 **Fix.** A denied permission or login and a full quota stop `Work`, and Python's iterator raises them at its next step. The job returns without using an attempt, because ten idle workers would otherwise use up one item's attempts. Other rejections, such as a result that is too large, count against the item. If a Go handler returns such an error of another call, `Work` stops too, but the attempt counts, since the item's content may have caused that call.
 
-**Cost.** An item whose own result key is denied stopped each worker that took it, until [a later fix](denied-result.md).
+**Cost.** An item whose own result key is denied [stops each worker](denied-result.md) that takes it, with an error that names the item, until an operator deletes it.
 
 **Test.** `TestCompletionErrorsDecideWhetherWorkerStops` and `test_completion_errors_decide_whether_worker_stops` read one table, `test/clients/testdata/completion_errors.json`. `TestWorkerStopsAtRejectionsOfCluster` uses a real quota.

@@ -81,11 +81,10 @@ func newQueueWorkCommand() *cobra.Command {
 
 // runJobs continues after a job that has failed or was lost, which the cluster returns to the queue.
 func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name string) error {
-	queue := store.Queue(name)
 	for finishedCount := 1; ; finishedCount++ {
 		var job *client.Job
 		err := o.waitForName(command, store, name, "had no item", func(ctx context.Context) (err error) {
-			job, err = queue.Claim(ctx)
+			job, err = store.Queue(name).Claim(ctx)
 			return err
 		})
 		if err != nil && command.Context().Err() != nil {

@@ -63,30 +63,15 @@ def test_waiter_from_before_auth_gets_lock(deployment: Deployment) -> None:
         assert waiter.result().token > holder.token
 
 
-def test_denied_result_uses_attempt_only_if_another_is_permitted(client: quorate.Client) -> None:
+def test_denied_result_uses_no_attempt_after_permitted_one(client: quorate.Client) -> None:
     """The user may write the keys that start with jobs/, so only the ID jobs/permitted is a permitted key."""
-
-    def deny_completion(*other_keys: str) -> None:
-        with pytest.raises(quorate.RequestError, match="permission denied"), next(jobs) as job:
-            job.complete_item(*(quorate.Put(key, "") for key in (job.id, *other_keys)))
-
-    def require_rejection() -> None:
-        with pytest.raises(quorate.RequestError, match="permission denied"):
-            next(jobs)
-
     work_queue = client.get_queue("jobs/queue")
+    work_queue.submit_items(quorate.Item("", "jobs/permitted"), quorate.Item("", "denied"))
     with work_queue.iterate_jobs() as jobs:
-        work_queue.submit_items(quorate.Item("", "denied"), max_attempts=1)
-        deny_completion()
-        require_rejection()
-        work_queue.submit_items(quorate.Item("", "jobs/permitted"))
-        deny_completion("audit")
-        require_rejection()
-        deny_completion()
         job = next(jobs)
         job.complete_item(quorate.Put(job.id, "result"))
-        # The permitted item has left the queue.
-        work_queue.submit_items(quorate.Item("", "later"), max_attempts=1)
-        deny_completion()
-    assert len(client.list_keys("jobs/queue/dead/")) == 2
-    assert [stored.value for stored in client.list_keys("jobs/permitted")] == [b"result"]
+        with pytest.raises(quorate.RequestError, match="permission denied"), next(jobs) as job:
+            job.complete_item(quorate.Put(job.id, "result"))
+        with pytest.raises(quorate.RequestError, match="permission denied"):
+            next(jobs)
+    assert work_queue.claim_job(TIMEOUT).attempt == 1

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"quorate/client"
@@ -33,15 +32,13 @@ func TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard(t *testing.T) {
 	requireEndBeforeNextHolder(t, c, waitForProcessIDs(t, holder)[0])
 }
 
-// A worker cannot tell which key the result of another item would have, unless the key contains the ID.
-func TestKnownIssueDeniedResultKeyWithoutIDStopsEveryWorker(t *testing.T) {
+// A worker cannot tell the denial of one item's result from that of all results.
+func TestKnownIssueItemWithDeniedResultStopsEveryWorker(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
 	f := newPartlyDeniedFixture(t)
-	f.submitItems(client.Item{ID: "first", Value: "denied"}, client.Item{ID: "second", Value: "permitted"})
-	f.requireWorkerReachesSecondItem(func(job *client.Job) clientv3.Op {
-		return clientv3.OpPut("results/jobs/queue/"+job.Value, "")
-	})
+	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "permitted"})
+	f.requireWorkerReachesSecondItem(f.buildResult)
 }
 
 func TestKnownIssueDescendantOfOtherUserSurvivesLockCommandAndGuard(t *testing.T) {

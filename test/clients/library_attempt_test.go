@@ -235,41 +235,26 @@ func newPartlyDeniedFixture(t *testing.T) libraryFixture {
 	return f
 }
 
-func TestDeniedResultUsesAttemptsOfItsItem(t *testing.T) {
+// Neither a completed item nor a queued one with a permitted result makes a denial the fault of its item.
+func TestDeniedResultsUseNoAttemptsBesidePermittedItem(t *testing.T) {
 	t.Parallel()
-	f := newPartlyDeniedFixture(t)
-	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "permitted"})
-	f.requireWorkerReachesSecondItem(f.buildResult)
-}
-
-func TestDenialIsThatOfItemOnlyIfAnotherResultIsPermitted(t *testing.T) {
-	t.Parallel()
-	f := newPartlyDeniedFixture(t)
-	queue := f.store.Queue(f.name)
-	requireDenial := func(isWorkerRejection bool, keys ...string) {
-		t.Helper()
-		job := testutil.RequireResult(queue.TryClaim(f.ctx))(t)
-		var puts []clientv3.Op
-		for _, key := range keys {
-			puts = append(puts, clientv3.OpPut(key, ""))
-		}
-		err := job.Complete(f.ctx, puts...)
-		requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
-		if client.IsWorkerRejection(err) != isWorkerRejection {
-			t.Fatalf("IsWorkerRejection of %q for %q is %t", err, keys, !isWorkerRejection)
-		}
-		testutil.RequireNoError(t, job.ReleaseUnused())
-	}
-	f.submitItems(client.Item{ID: "denied"}, client.Item{ID: "denied-too"})
-	requireDenial(true, "results/jobs/queue/denied")
-	f.submitItems(client.Item{ID: "permitted", Priority: 1})
-	job := testutil.RequireResult(queue.TryClaim(f.ctx))(t)
-	testutil.RequireNoError(t, job.Complete(f.ctx, f.buildResult(job)))
-	// The permitted item has left the queue.
-	requireDenial(false, "results/jobs/queue/denied")
-	requireDenial(true, "results/jobs/queue/denied", "audit/denied")
-	if result := testutil.RequireResult(f.stock.Get(f.ctx, "results/jobs/queue/permitted"))(t).Kvs[0]; result.Version != 1 {
-		t.Fatalf("the permitted result has the version %d, expected 1", result.Version)
+	for name, itemIDs := range map[string][]string{"completed": {"permitted", "denied"}, "queued": {"denied", "permitted"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newPartlyDeniedFixture(t)
+			f.submitItems(client.Item{ID: itemIDs[0]}, client.Item{ID: itemIDs[1]})
+			ctx, cancel := context.WithCancel(f.ctx)
+			defer cancel()
+			err := f.store.Queue(f.name).Work(ctx, func(ctx context.Context, job *client.Job) error {
+				if job.Attempt > 1 {
+					cancel()
+					return nil
+				}
+				return job.Complete(ctx, f.buildResult(job))
+			})
+			requireErrorIs(t, err, rpctypes.ErrPermissionDenied)
+			f.claimJob("denied", 1)
+		})
 	}
 }
 

@@ -9,10 +9,9 @@ from . import _etcd_pb2 as pb
 from ._completion_proof import CompletionProof
 from ._contender import ContenderServices, Departure
 from ._context import Context
-from ._denial import DeniedCompletion
 from ._holder import Holder, send_fenced_call
 from ._lock_lease import LockLease
-from ._outcome import PERMISSION_DENIED_MESSAGE, is_worker_rejection
+from ._outcome import is_worker_rejection
 from .errors import ClosedError, RequestError
 from .transactions import decode_key
 
@@ -33,8 +32,6 @@ class Worker(Holder):
         self.rejection: RequestError | None = None
         #: Any thread may set it. At the release, it tells whether the task that iterates the jobs is being canceled.
         self.is_iteration_canceled: Callable[[], bool] = lambda: False
-        #: The ID of the last item that its iterator has completed with operations, or empty.
-        self.last_completed_id = b""
         self.successor: Worker | None = None
         self._request = request
 
@@ -71,13 +68,7 @@ class Worker(Holder):
         except RequestError as error:
             if self.claims_next and is_worker_rejection(error):
                 self.rejection = error
-                denial = DeniedCompletion(self.connection, context, self.name, self.job.item.id, operations)
-                is_denied = error.message.startswith(PERMISSION_DENIED_MESSAGE)
-                if is_denied and await denial.is_denial_of_item(self.last_completed_id):
-                    self.rejection = None
             raise
-        if operations:
-            self.last_completed_id = self.job.item.id
 
     async def _send_completion(
         self, context: Context, operations: list[coordination.Operation], fences: list[coordination.Fence]

@@ -114,7 +114,6 @@ class _Iteration:
         self.context = Context()
         #: The worker of the last job.
         self.worker: Worker | None = None
-        self.last_completed_id = b""
 
     def release_workers(self) -> list[Worker]:
         cause = ClosedError("the iteration has ended")
@@ -132,7 +131,6 @@ class BaseJobIterator(Resource, Generic[_Job]):
     A job is closed when the next one is requested, and when the iterator is closed or no longer referenced.
     If further jobs would get the error of its completion too, as at a denied permission or a full quota, the job
     returns without using an attempt, and the request for the next one raises that error.
-    That excludes denied keys that would be permitted with the ID of another item.
     """
 
     def __init__(self, work_queue: BaseWorkQueue[_Job, Any]) -> None:
@@ -153,7 +151,6 @@ class BaseJobIterator(Resource, Generic[_Job]):
             previous.is_iteration_canceled = lambda: False
             previous.request_release(ClosedError("the next job was requested"))
             await previous.wait_for_release(read_clock())
-            self._iteration.last_completed_id = previous.last_completed_id
             successor = previous.successor
             # Otherwise a reference to one job would keep all later ones in memory.
             previous.successor = None
@@ -167,7 +164,6 @@ class BaseJobIterator(Resource, Generic[_Job]):
         with Context(context, self._iteration.context) as claim_context:
             job = await self._queue._claim_job(claim_context, successor=successor)
         job._worker.claims_next = True
-        job._worker.last_completed_id = self._iteration.last_completed_id
         self._iteration.worker = job._worker
         if cause := self._iteration.context.get_cause():
             await _return_unused_job(job)
