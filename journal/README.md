@@ -101,6 +101,9 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
 | [idle-cost](idle-cost.md) | The wake-ups of an idle replica, and parking its loops |
 | [replica-cpu](replica-cpu.md) | Where a direct request's CPU time goes, what the slowest reads wait for, and one executor |
+| [poller-work](poller-work.md) | Where the pollers' time goes, and cheaper batched reads and deliveries |
+| [shared-service-core](shared-service-core.md) | Five times the fleet's rate: placement, the consensus cycle and apply's cost |
+| [collector-cycles](collector-cycles.md) | Reusing the log's memory, pacing collections by garbage, and what marking scans |
 | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | [wrong-answers-of-etcd](wrong-answers-of-etcd.md) | Which of etcd's behaviors are not copied |
@@ -127,6 +130,9 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [proxy-speed](proxy-speed.md) | The speed of both proxy tiers, and the stalls of a one-core rack proxy |
 | [rack-proxy-stages](rack-proxy-stages.md) | Unconfirmed writes held all calls of a busy rack proxy; what bounds its puts |
 | [one-core-rack](one-core-rack.md) | The deployed fleet: the cause of the stalls, and the packets and wake-ups that carried no request |
+| [deployed-fleet-stalls](deployed-fleet-stalls.md) | Where the deployed fleet's time goes, and spreading a fan-out to all hosts |
+| [proxy-call-cost](proxy-call-cost.md) | What the fixes of 0.6, gets and allocation cost a proxy |
+| [starved-host-deliveries](starved-host-deliveries.md) | Why holding events cost a starved host deliveries, and three changes |
 
 ### Overload
 
@@ -179,6 +185,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | [endurance](endurance.md) | Counting bad seconds, and who injects the faults |
 | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
+| [generator-cost](generator-cost.md) | What a request costs the load generator, and paired runs for a noisy host |
 | [generator-checks](generator-checks.md) | The generator's stalls: its heap, and a checker thread that did not help |
 | [lock-benchmark](lock-benchmark.md) | The workload of queued locks, and its checks |
 | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |

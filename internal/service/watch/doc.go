@@ -104,6 +104,8 @@
 // streams. The events of a large delete wait for its completion. Other watches do not. On a link that the events
 // exceed, the client's responses overtake them.
 //
+// A proxy with one core that is busy with calls spreads small updates to other proxies over 25 ms, except grants and marks.
+//
 // A proxy with one core slows the creation and catch-up of watches while its sockets wait over 100 ms to be read.
 //
 // quorate_watch_max_delay_seconds is the age of the oldest revision that some watch of the process has not passed.
