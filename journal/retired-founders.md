@@ -19,7 +19,7 @@ That replica refuses, and saves the sighting. One such seed suffices, because a 
 **What remains.** While a first start needs no command, an execution in which no member reaches the empty seeds equals it ([membership-floor.md](membership-floor.md)): the members are down or cut off, or none lists such a machine any more
 (`TestKnownIssueRetiredFoundersFormClusterWhileMembersAreUnreachable`). Retired machines that all run release 0.5 run none of this code (`TestKnownIssueRetiredFoundersOfCoordinationReleaseFormCluster`).
 
-**Cost.** Each member makes about four connection attempts a second to each such address, ten on loopback, and one while another cluster answers there. Each repeats the lookup of a host name.
+**Cost.** Each member makes about four connection attempts a second to each such address, and ten on loopback. A first version paused for 1 s after another cluster's answer. That exceeded the wait for callers, so founders that ran a restored copy, and were erased and restarted at once, formed a cluster in 10 of 12 rounds of a tester (a model) that wrote none of the code. Each repeats the lookup of a host name.
 A separate cluster on two or more retired machines needs an updated `--cluster` on the members that list one, which its message names.
 
-**Test.** e2e: `TestRetiredFoundersThatReturnEmptyTogetherFormNoCluster`.
+**Test.** e2e: `TestRetiredFoundersThatReturnEmptyTogetherFormNoCluster`, `TestRetiredFoundersFormNoClusterRightAfterRestoredCopy`.

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"quorate/internal/testutil"
@@ -56,6 +58,31 @@ func TestRetiredFoundersThatReturnEmptyTogetherFormNoCluster(t *testing.T) {
 	}
 	founders[0].WaitUntilReady()
 	requireValue(t, c.NewClient(), "key", "value")
+}
+
+func TestRetiredFoundersFormNoClusterRightAfterRestoredCopy(t *testing.T) {
+	t.Parallel()
+	c, founders := retireFounders(t)
+	path := filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, "saved", c.RunQuorate, "snapshot", "save", path)
+	var seeds []string
+	for _, founder := range founders {
+		seeds = append(seeds, founder.Name+"="+founder.PeerAddress)
+	}
+	testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", path,
+		"--name", founders[0].Name, "--data-dir", founders[0].DataDirectory, "--cluster", strings.Join(seeds, ",")))(t)
+	for _, founder := range founders {
+		founder.Start()
+	}
+	for _, founder := range founders {
+		founder.WaitUntilReady()
+	}
+	for _, founder := range founders {
+		founder.Kill()
+		founder.WipeDisk()
+		founder.RemoveWitness()
+	}
+	startWithoutCluster(t, founders, "without that address in --cluster")
 }
 
 // The founders have the flags, disks and messages of a first start.

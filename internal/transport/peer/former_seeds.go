@@ -2,14 +2,10 @@ package peer
 
 import (
 	"slices"
-	"time"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 )
-
-// otherClusterProbeDelay separates the probes of a seed's address while a member of another cluster answers there.
-const otherClusterProbeDelay = time.Second
 
 // probeFormerSeed dials address whenever it is no member's, until the transport closes. Machines that members have left
 // may all return empty with their former --cluster. No link dials them, so they would form a second cluster.
@@ -24,14 +20,12 @@ func (t *Transport) probeFormerSeed(address string) {
 			continue
 		}
 		remote := t.queryMembers(raft.Membership{{PeerAddress: address}}, purposeDiscovery).responses[address]
-		switch {
-		case remote.ClusterID == 0 && hasOtherMachine(remote.Seeds, slices.Concat(t.options.Seeds, identity.Membership), address):
+		// Another cluster's answer delays no probe, because its replicas can be erased and restarted at any time.
+		if remote.ClusterID == 0 && hasOtherMachine(remote.Seeds, slices.Concat(t.options.Seeds, identity.Membership), address) {
 			// The replica refuses this connection, and records its caller.
 			if c, err := t.dialPeer(address, purposeFrames, 0); err == nil {
 				c.cancel(nil)
 			}
-		case remote.ClusterID != 0 && remote.ClusterID != identity.ClusterID:
-			clock.SleepUnlessDone(t.ctx, otherClusterProbeDelay)
 		}
 	}
 }
