@@ -47,8 +47,8 @@ type guardSchedule struct {
 	IsOutputOpen bool
 	// FollowsStop means that the command's input is the terminal, but Ctrl-Z does not reach its process group.
 	FollowsStop bool
-	// IsKeyboardInterrupt replaces SIGTERM by the SIGINT that `lock` has received instead of such a command.
-	IsKeyboardInterrupt bool
+	// InterruptCount grows with each SIGINT that `lock` receives instead of such a command, and the guard must forward.
+	InterruptCount uint32
 }
 
 func (s guardSchedule) isSuspended() bool {
@@ -147,6 +147,8 @@ type guard struct {
 	suspension  suspension
 	// hasStoppedCommand is true while the command is stopped because `lock` is.
 	hasStoppedCommand bool
+	// interruptCount is the guardSchedule.InterruptCount that the command has received.
+	interruptCount uint32
 	// isTerminated means that the time for SIGTERM has passed.
 	isTerminated bool
 }
@@ -199,6 +201,7 @@ func (g *guard) enforceSchedules(
 		}
 		if !hasExitCode {
 			g.followSupervisor(schedule)
+			g.forwardInterrupt(schedule)
 		}
 		switch isKillDue := !isSuspendable && now >= min(schedule.KillTime, graceEndTime); {
 		case isKillDue && isNamespaceInit():
@@ -240,6 +243,14 @@ func (g *guard) followSupervisor(schedule guardSchedule) {
 	g.hasStoppedCommand = isStopped
 }
 
+// forwardInterrupt signals the command's process group, as the terminal would.
+func (g *guard) forwardInterrupt(schedule guardSchedule) {
+	if schedule.InterruptCount > g.interruptCount {
+		g.interruptCount = schedule.InterruptCount
+		_ = syscall.Kill(-g.commandID, syscall.SIGINT)
+	}
+}
+
 // reportStop omits a SIGSTOP of an enclosing guard, which this process sees just before it continues the command.
 func (g *guard) reportStop(stopSignal syscall.Signal) {
 	report := guardReport{StopSignal: int32(stopSignal)}
@@ -277,12 +288,8 @@ func (g *guard) terminateIfDue(schedule guardSchedule, now time.Duration, hasExi
 		g.sendReport(guardReport{IsOverdue: true})
 	}
 	if now < killTime {
-		terminationSignal := syscall.SIGTERM
-		if schedule.IsKeyboardInterrupt && !hasExited {
-			terminationSignal = syscall.SIGINT
-		}
 		// A stopped process handles no signal.
-		g.descendants.sendSignals(terminationSignal, syscall.SIGCONT)
+		g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
 	}
 	return killTime
 }

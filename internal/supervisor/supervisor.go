@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strconv"
 	"syscall"
 	"time"
@@ -157,7 +158,8 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 	return s, err
 }
 
-// WaitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
+// WaitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them,
+// unless its cause is a Ctrl-C that the command has missed, which is only forwarded.
 // It returns ErrNotStarted if the guard could not execute the command.
 func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
 	defer s.schedulePipe.Close()
@@ -184,8 +186,17 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 			}
 		case <-interrupted:
 			interrupted = nil
-			s.markInterrupted()
-			lost = s.tenure.Done()
+			if !s.hasReceivedSignal() {
+				s.markInterrupted()
+				lost = s.tenure.Done()
+			}
+		case received := <-s.job.terminationSignals:
+			if received == syscall.SIGINT && s.job.isWithheld() && !s.schedule.isSuspended() {
+				s.schedule.InterruptCount++
+			} else if !s.isInterrupted {
+				s.markInterrupted()
+				lost = s.tenure.Done()
+			}
 		case <-lost:
 			lost = nil
 			s.markLost()
@@ -273,10 +284,20 @@ func (s *Supervisor) findCommandID(report guardReport) (int, error) {
 	return int(report.CommandID), nil
 }
 
+// hasReceivedSignal reports whether jobControl has seen a termination signal, whose kind then decides what follows.
+func (s *Supervisor) hasReceivedSignal() bool {
+	if s.isInterrupted || s.schedule.InterruptCount > 0 {
+		return true
+	}
+	s.job.catchTerminationSignals()
+	return len(s.job.terminationSignals) > 0
+}
+
 // markInterrupted also ends the choice of suspension, because a stopped command could not terminate.
 func (s *Supervisor) markInterrupted() {
 	s.isInterrupted = true
-	s.schedule.IsKeyboardInterrupt = s.job.takeKeyboardInterrupt()
+	// A further signal may end this process.
+	signal.Stop(s.job.terminationSignals)
 	if s.schedule.isSuspended() {
 		s.markLost()
 	} else if !s.isLost {

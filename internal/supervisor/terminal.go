@@ -22,9 +22,9 @@ type jobControl struct {
 	stoppedGroupID int
 	// terminalRequests receives SIGTTIN and SIGTTOU if the output is a pipe, whose reader may need the terminal.
 	terminalRequests chan os.Signal
-	// isInput is true if the terminal is the command's input. interrupts then receives SIGINT.
-	isInput    bool
-	interrupts chan os.Signal
+	// isInput is true if the terminal is the command's input. terminationSignals then receives those signals.
+	isInput            bool
+	terminationSignals chan os.Signal
 	// catchesRequests is true if SIGTTIN cannot stop this process.
 	catchesRequests bool
 }
@@ -34,7 +34,8 @@ type jobControl struct {
 // Nor does it before a pipe in a script: a pager's SIGTTIN would stop the script's shell, which shares its group.
 func openJobControl(input *os.File) *jobControl {
 	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	j := &jobControl{terminal: terminal, terminalRequests: make(chan os.Signal, 1), interrupts: make(chan os.Signal, 1)}
+	j := &jobControl{terminal: terminal, terminalRequests: make(chan os.Signal, 1)}
+	j.terminationSignals = make(chan os.Signal, len(ListTerminationSignals()))
 	_, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP)
 	j.isInput = input == os.Stdin && err == nil
 	hasPipe := isPipe(os.Stdout) || isPipe(os.Stderr)
@@ -43,9 +44,7 @@ func openJobControl(input *os.File) *jobControl {
 	if j.catchesRequests {
 		signal.Notify(j.terminalRequests, syscall.SIGTTIN, syscall.SIGTTOU)
 	}
-	if j.isInput && !signal.Ignored(syscall.SIGINT) {
-		signal.Notify(j.interrupts, syscall.SIGINT)
-	}
+	j.catchTerminationSignals()
 	return j
 }
 
@@ -57,12 +56,11 @@ func isPipe(file *os.File) bool {
 // isWithheld reports whether the terminal is the input of a running command that does not get the keyboard's signals.
 func (j *jobControl) isWithheld() bool { return j.isInput && !j.isLent && j.stoppedGroupID == 0 }
 
-// takeKeyboardInterrupt follows the first termination signal, and reports whether that was a SIGINT that the command
-// would have received with the terminal. A further one is no longer caught here.
-func (j *jobControl) takeKeyboardInterrupt() bool {
-	// Stop waits for a delivery that is in progress.
-	signal.Stop(j.interrupts)
-	return len(j.interrupts) > 0 && j.isWithheld()
+// catchTerminationSignals can be repeated. It returns after the end of any delivery of a signal that is in progress.
+func (j *jobControl) catchTerminationSignals() {
+	if j.isInput {
+		signal.Notify(j.terminationSignals, ListTerminationSignals()...)
+	}
 }
 
 // handleTerminalRequest returns the terminal to this process's group, in which a pager has been stopped for using it.
@@ -144,6 +142,6 @@ func (j *jobControl) closeTerminal() {
 	}
 	j.reclaimTerminal()
 	signal.Stop(j.terminalRequests)
-	signal.Stop(j.interrupts)
+	signal.Stop(j.terminationSignals)
 	_ = unix.Close(j.terminal)
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/launcher"
@@ -172,6 +173,47 @@ func TestKeyboardInterruptReachesCommandBeforePipeInScript(t *testing.T) {
 	terminal.waitForLog("started")
 	terminal.writeInput("\x03")
 	terminal.waitForLog("started\ninterrupted")
+}
+
+func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) {
+	t.Parallel()
+	for name, terminate := range map[string]func(t *testing.T, c *cluster.Cluster, commandID int){
+		"lost lock": func(t *testing.T, c *cluster.Cluster, _ int) {
+			testutil.RequireResult(c.NewClient().Delete(t.Context(), "job/", clientv3.WithPrefix()))(t)
+		},
+		"signal": func(t *testing.T, _ *cluster.Cluster, commandID int) {
+			commandStat := testutil.RequireResult(processtree.ReadStat(commandID))(t)
+			testutil.RequireNoError(t, syscall.Kill(testutil.RequireResult(processtree.ReadStat(commandStat.PPID))(t).PPID, syscall.SIGTERM))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+			const command = `trap \"echo interrupted\" INT; trap \"echo terminated; exit\" TERM; echo \$\$ started; while :; do sleep 0.1; done`
+			terminal := startShell(t, c, `bash -c '"$0" lock job -- sh -c "exec >> $1; `+command+`" | cat; true' "$0" "$1"; read line`)
+			terminal.waitForLog("started")
+			var commandID int
+			testutil.RequireResult(fmt.Sscan(launcher.ReadLog(terminal.logPath), &commandID))(t)
+			terminal.writeInput("\x03")
+			terminal.waitForLog("started\ninterrupted")
+			terminal.writeInput("\x03")
+			terminal.waitForLog("interrupted\ninterrupted")
+			terminate(t, c, commandID)
+			terminal.waitForLog("interrupted\nterminated")
+		})
+	}
+}
+
+// timeout ignores SIGTTIN, and the guard sees only the stops of its own child.
+func TestKnownIssueReaderUnderTimeoutBeforePipeInScriptGetsNoInput(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	terminal := startPipedScript(t, `timeout 5 head -n 1`, `echo "code $?" >> "$1"`)
+	terminal.writeInput("input\n")
+	terminal.waitForLog("code 0")
+	if log := launcher.ReadLog(terminal.logPath); !strings.Contains(log, "input") {
+		t.Errorf("the log is %q, expected the input", log)
+	}
 }
 
 func TestCommandBeforePipeStopsAndContinuesWithScript(t *testing.T) {
