@@ -550,7 +550,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [restore-watch-boundary](restore-watch-boundary.md) | A watcher missed a restore with the lowest valid `--revision` |
 | [restored-member-list](restored-member-list.md) | A restore left etcd's Go clients without an endpoint |
 | [standby-other-file](standby-other-file.md) | A stray file turned the standby's site into an empty cluster |
-| [standby-two-states](standby-two-states.md) | A standby that loaded a newer base held two states |
+| [standby-two-states](standby-two-states.md) | A standby that loads a newer base holds two states: a reverted fix |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |

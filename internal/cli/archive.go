@@ -188,7 +188,7 @@ func newArchiveRestoreCommand() *cobra.Command {
 	return command
 }
 
-const estimatedTimeWarning = "warning: the archive has only estimated times here, as release 0.5 wrote them; " +
+const estimatedTimeWarning = "warning: the archive has only estimated times here, as at a base or in a log of release 0.5; " +
 	"if its archiver was behind, earlier writes are missing too"
 
 func printRestorePoint(output io.Writer, point archive.RestorePoint, follower *archive.Follower) {

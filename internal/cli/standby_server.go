@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -78,7 +77,6 @@ func serveUntilPromoted(
 		logger:     config.Logger,
 		promotions: make(chan pendingPromotion),
 	}
-	s.standby.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, memory.ReadLimitBytes())
 	requestListener, releaseDirectory, err := listenInEmptyDirectory(config.DataDirectory)
 	if requestListener == nil {
 		if err == nil {

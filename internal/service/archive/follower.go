@@ -56,7 +56,7 @@ type timeBounds struct {
 type completionBound struct {
 	index   uint64
 	instant time.Time
-	// isEstimate marks a time of release 0.5, which is late by the delay with which its archiver received the log.
+	// isEstimate marks a time of a base or of release 0.5, which is late by the delay with which the archiver received the data.
 	isEstimate bool
 }
 

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,15 +13,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/platform/memory"
 	"quorate/internal/storage/objectstore"
 )
 
 // standbyPollInterval is the pause of a standby that has reached the end of the archive.
 const standbyPollInterval = 250 * time.Millisecond
-
-// maxTwoStatesPercent of the memory limit leaves room for what is loaded while the former state is collected.
-const maxTwoStatesPercent = 70
 
 // StandbyStatus is immutable.
 type StandbyStatus struct {
@@ -51,9 +45,6 @@ func (s StandbyStatus) computeLagSeconds(wallTime time.Time, bootTime time.Durat
 
 // Standby keeps the newest state of an archive in memory. Any goroutine may call GetStatus, and only one at a time the other methods.
 type Standby struct {
-	// MemoryLimitBytes, unless it is 0, decides whether two states fit. It must be set before the first use.
-	MemoryLimitBytes int64
-
 	store  objectstore.Store
 	logger *slog.Logger
 	status atomic.Pointer[StandbyStatus]
@@ -100,28 +91,7 @@ func (s *Standby) FollowArchive(ctx context.Context) {
 	}
 }
 
-// loadBase keeps the present state while both fit in memory, so that a promotion stays possible if the loading fails.
-func (s *Standby) loadBase(ctx context.Context, source *Archive, base Base) (*Follower, error) {
-	watchCtx, stopWatch := context.WithCancel(ctx)
-	var watch sync.WaitGroup
-	defer watch.Wait()
-	defer stopWatch()
-	if s.follower != nil && s.MemoryLimitBytes > 0 {
-		// This goroutine owns s until loadBase returns.
-		watch.Go(func() {
-			if !memory.WaitUntilHeapAbove(watchCtx, s.MemoryLimitBytes/100*maxTwoStatesPercent) {
-				return
-			}
-			s.logger.Warn("the standby drops its state, because that and the newer base exceed its memory", "name", base.GetName())
-			// If the newer base is damaged, the former one gives the same state again.
-			s.minBaseIndex, s.follower = s.follower.base.Index, nil
-			s.publishStatus(errors.New("the standby is loading a base"))
-			runtime.GC()
-		})
-	}
-	return source.NewFollower(ctx, base)
-}
-
+// loadNewerBase keeps the present state until the newer one is complete: if the store fails, that is the only copy.
 func (s *Standby) loadNewerBase(ctx context.Context) error {
 	source, err := Open(ctx, s.store)
 	if err != nil {
@@ -141,7 +111,7 @@ func (s *Standby) loadNewerBase(ctx context.Context) error {
 		return errors.New("the standby waits for a newer base")
 	}
 	base := bases[len(bases)-1]
-	follower, err := s.loadBase(ctx, source, base)
+	follower, err := source.NewFollower(ctx, base)
 	if _, isBad := errors.AsType[*ObjectError](err); isBad {
 		s.badBases[base] = true
 		s.logger.Error("the standby cannot use a base", "error", err)
