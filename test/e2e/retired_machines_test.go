@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -69,20 +70,26 @@ func TestRetiredFoundersFormNoClusterRightAfterRestoredCopy(t *testing.T) {
 	for _, founder := range founders {
 		seeds = append(seeds, founder.Name+"="+founder.PeerAddress)
 	}
-	testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", path,
-		"--name", founders[0].Name, "--data-dir", founders[0].DataDirectory, "--cluster", strings.Join(seeds, ",")))(t)
-	for _, founder := range founders {
-		founder.Start()
+	eraseFounders := func() {
+		for _, founder := range founders {
+			founder.Kill()
+			founder.WipeDisk()
+			founder.RemoveWitness()
+		}
 	}
-	for _, founder := range founders {
-		founder.WaitUntilReady()
+	// The run time of the copy varies the phase of the members' probes.
+	for _, runTime := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		eraseFounders()
+		testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", path,
+			"--name", founders[0].Name, "--data-dir", founders[0].DataDirectory, "--cluster", strings.Join(seeds, ",")))(t)
+		for _, founder := range founders {
+			founder.Start()
+		}
+		founders[0].WaitUntilReady()
+		time.Sleep(runTime)
+		eraseFounders()
+		startWithoutCluster(t, founders, "without that address in --cluster")
 	}
-	for _, founder := range founders {
-		founder.Kill()
-		founder.WipeDisk()
-		founder.RemoveWitness()
-	}
-	startWithoutCluster(t, founders, "without that address in --cluster")
 }
 
 // The founders have the flags, disks and messages of a first start.
