@@ -34,6 +34,7 @@ A tester (a model) that wrote none of the code showed the first four, and found 
 | A restart forgot a move to the standby site | The site was not saved | It is saved. Otherwise the third fix would accept the first site's former cluster when that returns |
 | Another user's file at the fallback path stopped every start (shown by a later tester, a model) | Its owner was an error, also beside an intact durable file | It counts as absent (`TestFallbackFileOfOtherUserIsIgnored`) |
 | Any change of `--endpoints` forgot that move | It could have been a swap of the lists, and only one list was saved | Both are saved. The site stays while `--standby-endpoints` keeps one of its addresses, and `--endpoints` gets none of them |
+| After a failback, a proxy refused the cluster for ever (shown by a later tester, a model) | The empty replicas of its former site, a standby again, accepted connections and so counted as survivors. A change of `--endpoints` had hidden that until the previous fix | A replica whose `Status` says that it waits to join a cluster counts like one that refuses connections (`TestProxyLeavesSiteWhoseReplicasWaitForCluster`). That costs one call after a refused probe. Reverting the previous fix was rejected, because its bug could give a lock two holders |
 
 A host still waits if its other rack proxy is frozen, or if it has `--cluster-id`: the running rack could belong to a copy, beside the real cluster.
 No timeout separates the two, because a rack can be frozen for longer while its cluster grants locks to other hosts. Release 0.5 served there because it followed any cluster (`TestKnownIssueStartingHostWaitsForFrozenRackBesideNewOne`).

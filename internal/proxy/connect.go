@@ -145,6 +145,8 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
 	if err == nil {
 		l.status, err = batchrpc.DecodeStatus(response)
+	} else if isWaitingToJoin(ctx, l, err) {
+		err = route.ErrNoCluster
 	}
 	latency := clock.ReadMonotonic() - startTime
 	if err == nil {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
@@ -144,7 +145,7 @@ func (s *server) discoverIdentity(ctx context.Context) (raft.Identity, error) {
 			return
 		}
 		waitLog.Do(func() { s.config.Logger.Warn("waiting to join a cluster", "reason", reason) })
-		waitReason.Store(new(fmt.Errorf("%s is waiting to join a cluster: %w", s.config.Name, reason)))
+		waitReason.Store(new(fmt.Errorf("%s %s: %w", s.config.Name, outcome.WaitingToJoinText, reason)))
 		if waitServer != nil {
 			return
 		}

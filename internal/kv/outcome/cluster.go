@@ -12,6 +12,9 @@ import (
 // A client cannot ensure that itself: its library may reconnect, and a proxy may move to a restored cluster.
 const ClusterIDMetadataKey = "quorate-cluster-id"
 
+// WaitingToJoinText is part of the error of Status on a replica that has no identity. Release 0.5 has it too.
+const WaitingToJoinText = "is waiting to join a cluster"
+
 const otherClusterPrefix = NotProposedText + ": the endpoint belongs to cluster "
 
 // CheckClusterID returns a refusal unless expectedID, the value of ClusterIDMetadataKey, is empty or names clusterID.

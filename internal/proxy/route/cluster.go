@@ -1,11 +1,15 @@
 package route
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"quorate/internal/transport/batchrpc"
 )
+
+// ErrNoCluster is the result of a connection to a replica without an identity, which is part of no quorum.
+var ErrNoCluster = errors.New("the replica belongs to no cluster yet")
 
 // RollbackError is the result of a connection to a cluster that lacks a revision which the proxy has seen.
 type RollbackError struct {

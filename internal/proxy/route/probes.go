@@ -159,7 +159,7 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 		u.isGone = err != nil
 	} else if rollback, isRollback := errors.AsType[*RollbackError](err); isRollback {
 		r.recordRollback(u, rollback)
-	} else if failure, isFailure := errors.AsType[*net.OpError](err); isFailure && failure.Op == "dial" {
+	} else if failure, isFailure := errors.AsType[*net.OpError](err); isFailure && failure.Op == "dial" || errors.Is(err, ErrNoCluster) {
 		u.isGone = true
 	}
 	if err != nil {
