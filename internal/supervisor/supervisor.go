@@ -186,17 +186,11 @@ func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err erro
 			}
 		case <-interrupted:
 			interrupted = nil
-			if !s.hasReceivedSignal() {
-				s.markInterrupted()
-				lost = s.tenure.Done()
-			}
+			s.handleContextEnd()
+			lost = s.tenure.Done()
 		case received := <-s.job.terminationSignals:
-			if received == syscall.SIGINT && s.job.isWithheld() && !s.schedule.isSuspended() {
-				s.schedule.InterruptCount++
-			} else if !s.isInterrupted {
-				s.markInterrupted()
-				lost = s.tenure.Done()
-			}
+			s.handleSignal(received)
+			lost = s.tenure.Done()
 		case <-lost:
 			lost = nil
 			s.markLost()
@@ -284,13 +278,23 @@ func (s *Supervisor) findCommandID(report guardReport) (int, error) {
 	return int(report.CommandID), nil
 }
 
-// hasReceivedSignal reports whether jobControl has seen a termination signal, whose kind then decides what follows.
-func (s *Supervisor) hasReceivedSignal() bool {
+// handleContextEnd leaves the decision to handleSignal if jobControl has received a termination signal.
+func (s *Supervisor) handleContextEnd() {
 	if s.isInterrupted || s.schedule.InterruptCount > 0 {
-		return true
+		return
 	}
-	s.job.catchTerminationSignals()
-	return len(s.job.terminationSignals) > 0
+	if s.job.catchTerminationSignals(); len(s.job.terminationSignals) == 0 {
+		s.markInterrupted()
+	}
+}
+
+// handleSignal only forwards a SIGINT that the command would have received with the terminal.
+func (s *Supervisor) handleSignal(received os.Signal) {
+	if received == syscall.SIGINT && s.job.isWithheld() && !s.schedule.isSuspended() {
+		s.schedule.InterruptCount++
+	} else if !s.isInterrupted {
+		s.markInterrupted()
+	}
 }
 
 // markInterrupted also ends the choice of suspension, because a stopped command could not terminate.
