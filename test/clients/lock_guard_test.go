@@ -28,7 +28,7 @@ func TestGuardStartsNoCommandAfterItsScheduleHasPassed(t *testing.T) {
 			IsForeground, IsSuspendable          bool
 			StopCount                            uint32
 			IsOutputOpen, FollowsStop            bool
-			IsKeyboardInterrupt                  bool
+			InterruptCount                       uint32
 		}{TerminateTime: endTime, KillTime: endTime}))
 		guard := cluster.BuildCommand(t.Context(), nil, "lock-guard", "3", "4", "echo", "started")
 		guard.ExtraFiles = []*os.File{scheduleEnd, reportEnd}
