@@ -58,3 +58,8 @@ Dividing the Python suite among several processes was rejected, because all of i
 `TestBurstOfDistantClientsDelaysNoOther` measured the wait for a core. Beside ten busy loops on two cores, its longest put took 84 to 263 ms in five runs, and 55 to 217 ms with clients that are not distant at all. Deducting the longest run-queue wait of one thread in each process made it pass there. A reviewer found that this can hide a real delay, so it was undone: the test needs cores that are not oversubscribed.
 
 In `test_lock_ends_without_renewals` the stopped replica vanished without a log line, just as the shell that had started the run exited. A process group that loses its parent while a member is stopped gets SIGHUP. A parent that exits at that moment reproduced the same failure, and the replica's status was SIGHUP. With that signal ignored, the replica survived. Why pytest itself outlived the signal was not traced. Nothing was changed: run the tests in the foreground, or under `setsid`.
+
+## A burst that faster replicas served
+
+After the [cheaper batched reads](poller-work.md), replicas with 0.7 of the quota served all 9,000 requests a second of `TestBurstAtReplicasBehindProxiesLosesNoLease` on a fast machine. It failed, because it requires an overload.
+Its least quota is now 0.5, so it is stricter. Four runs then served 3,500 to 5,400 a second, and lost no lease.

@@ -16,7 +16,7 @@ const (
 	referenceWakeupCost = 44 * time.Microsecond
 	maxQuotaScale       = 2
 	// minReplicaQuotaScale applies on a fast machine, where replicas behind proxies with the unscaled quota would serve the whole burst.
-	minReplicaQuotaScale = 0.7
+	minReplicaQuotaScale = 0.5
 )
 
 // measureWakeupCost returns the CPU time of a short sleep and a message through a pipe, which dominate that of a
