@@ -314,6 +314,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [recovery-command-mistakes](recovery-command-mistakes.md) | Three mistakes of the recovery tools |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
+| [repeated-signal-after-interrupt](repeated-signal-after-interrupt.md) | After a Ctrl-C, a doubled SIGTERM ended `lock` without a release |
 | [rewritten-call-key](rewritten-call-key.md) | A restart or a member's removal deleted held locks |
 | [second-holder-after-transfer](second-holder-after-transfer.md) | A lock had two holders after a transfer or beside a share |
 | [second-worker-after-transfer](second-worker-after-transfer.md) | A lease got two workers in one queue |

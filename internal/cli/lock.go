@@ -90,9 +90,8 @@ func newLockCommand() *cobra.Command {
 // notifyOfTermination returns a context that the first termination signal ends. Another one ends this process, whose
 // guard then kills the command, unless it follows at once: `timeout` signals both its child and its process group.
 func notifyOfTermination(ctx context.Context) (context.Context, context.CancelFunc) {
-	const repetitionInterval = time.Second
 	ctx, stopSignals := signal.NotifyContext(ctx, supervisor.ListTerminationSignals()...)
-	context.AfterFunc(ctx, func() { time.AfterFunc(repetitionInterval, stopSignals) })
+	context.AfterFunc(ctx, func() { time.AfterFunc(supervisor.SignalRepetitionInterval, stopSignals) })
 	return ctx, stopSignals
 }
 

@@ -297,11 +297,15 @@ func (s *Supervisor) handleSignal(received os.Signal) {
 	}
 }
 
+// SignalRepetitionInterval is the time within which a further termination signal counts as a copy of the first.
+const SignalRepetitionInterval = time.Second
+
 // markInterrupted also ends the choice of suspension, because a stopped command could not terminate.
 func (s *Supervisor) markInterrupted() {
 	s.isInterrupted = true
-	// A further signal may end this process.
-	signal.Stop(s.job.terminationSignals)
+	// A later signal may end this process.
+	terminationSignals := s.job.terminationSignals
+	time.AfterFunc(SignalRepetitionInterval, func() { signal.Stop(terminationSignals) })
 	if s.schedule.isSuspended() {
 		s.markLost()
 	} else if !s.isLost {

@@ -7,12 +7,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/launcher"
 	"quorate/internal/platform/processtree"
+	"quorate/internal/supervisor"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -175,6 +177,12 @@ func TestKeyboardInterruptReachesCommandBeforePipeInScript(t *testing.T) {
 	terminal.waitForLog("started\ninterrupted")
 }
 
+// findLockProcess returns the parent of the command's guard.
+func findLockProcess(t *testing.T, commandID int) (processID int) {
+	guardID := testutil.RequireResult(processtree.ReadStat(commandID))(t).PPID
+	return testutil.RequireResult(processtree.ReadStat(guardID))(t).PPID
+}
+
 func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) {
 	t.Parallel()
 	for name, terminate := range map[string]func(t *testing.T, c *cluster.Cluster, commandID int){
@@ -182,14 +190,21 @@ func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) 
 			testutil.RequireResult(c.NewClient().Delete(t.Context(), "job/", clientv3.WithPrefix()))(t)
 		},
 		"signal": func(t *testing.T, _ *cluster.Cluster, commandID int) {
-			commandStat := testutil.RequireResult(processtree.ReadStat(commandID))(t)
-			testutil.RequireNoError(t, syscall.Kill(testutil.RequireResult(processtree.ReadStat(commandStat.PPID))(t).PPID, syscall.SIGTERM))
+			testutil.RequireNoError(t, syscall.Kill(findLockProcess(t, commandID), syscall.SIGTERM))
+		},
+		"repeated signal": func(t *testing.T, _ *cluster.Cluster, commandID int) {
+			processID := findLockProcess(t, commandID)
+			time.Sleep(2 * supervisor.SignalRepetitionInterval)
+			for range 2 {
+				testutil.RequireNoError(t, syscall.Kill(processID, syscall.SIGTERM))
+				time.Sleep(20 * time.Millisecond)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-			const command = `trap \"echo interrupted\" INT; trap \"echo terminated; exit\" TERM; echo \$\$ started; while :; do sleep 0.1; done`
+			const command = `trap \"echo interrupted\" INT; trap \"sleep 0.3; echo terminated; exit\" TERM; echo \$\$ started; while :; do sleep 0.1; done`
 			terminal := startShell(t, c, `bash -c '"$0" lock job -- sh -c "exec >> $1; `+command+`" | cat; true' "$0" "$1"; read line`)
 			terminal.waitForLog("started")
 			var commandID int
