@@ -63,3 +63,9 @@ In `test_lock_ends_without_renewals` the stopped replica vanished without a log 
 
 After the [cheaper batched reads](poller-work.md), replicas with 0.7 of the quota served all 9,000 requests a second of `TestBurstAtReplicasBehindProxiesLosesNoLease` on a fast machine. It failed, because it requires an overload.
 Its least quota is now 0.5, so it is stricter. Four runs then served 3,500 to 5,400 a second, and lost no lease.
+
+## The race detector's memory
+
+`TestLargeResponsesStreamThroughBothTiers` failed in the race suite on an Intel machine with Linux 7.3: a rack proxy had 328 MiB, and the limit is 288. It had 318 to 347 in all twelve runs there, and 318 to 338 before the changes for speed.
+Its live heap was at most 19 MB and its whole heap 88, as designed. An idle rack proxy of that build had 116 MiB. Why earlier machines stayed below the limit was not traced.
+A race build now deducts each proxy's memory from before the first request. The ordinary build, which `make test` runs, keeps the absolute limit.

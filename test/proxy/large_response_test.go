@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
 	"quorate/test/cluster"
@@ -110,6 +111,13 @@ func TestLargeResponsesStreamThroughBothTiers(t *testing.T) {
 	const keyCount, listCount = 96, 6
 	c := cluster.Start(t, cluster.Options{})
 	host, racks := startTiers(c)
+	// A race build has about 100 MiB before its first request, and its shadow memory then triples the heap.
+	initialBytes := map[*cluster.Endpoint]uint64{}
+	if memory.IsRaceBuild() {
+		for _, proxy := range append(racks, host) {
+			initialBytes[proxy] = readPeakMemoryBytes(t, proxy.Process)
+		}
+	}
 	client, ctx := host.NewClient(), newContext(t)
 	revisions := putLargeValues(t, host.ClientAddress, keyCount)
 	var lists errgroup.Group
@@ -128,7 +136,7 @@ func TestLargeResponsesStreamThroughBothTiers(t *testing.T) {
 		t.Errorf("delete has revision %d and %d previous values", deletion.Header.Revision, len(deletion.PrevKvs))
 	}
 	for _, proxy := range append(racks, host) {
-		peakBytes := readPeakMemoryBytes(t, proxy.Process)
+		peakBytes := readPeakMemoryBytes(t, proxy.Process) - initialBytes[proxy]
 		if t.Logf("%s had at most %d MiB", proxy.Name, peakBytes>>20); peakBytes > listCount*keyCount*largeValueBytes/2 {
 			t.Errorf("%s held over half of the lists in memory", proxy.Name)
 		}
