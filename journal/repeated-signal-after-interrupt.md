@@ -6,6 +6,6 @@
 
 **Cause.** A signal that follows the first within a second counts as its copy. The forwarded SIGINT had used up that second, and the supervisor stopped catching signals at the first SIGTERM.
 
-**Fix.** The supervisor waits for the same interval.
+**Fix.** The supervisor waits for the same interval. A reviewer saw that the first version still stopped at the end of the command, so that a second signal ended the release.
 
 **Test.** `TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM/repeated_signal`.

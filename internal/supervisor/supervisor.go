@@ -164,7 +164,12 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
 	defer s.schedulePipe.Close()
 	defer s.reportPipe.Close()
-	defer s.job.closeTerminal()
+	defer func() {
+		// Otherwise the timer of markInterrupted does so, which protects the release too.
+		if s.job.closeTerminal(); !s.isInterrupted {
+			signal.Stop(s.job.terminationSignals)
+		}
+	}()
 	defer s.stopOutputCopy()
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)

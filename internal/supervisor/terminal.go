@@ -142,6 +142,5 @@ func (j *jobControl) closeTerminal() {
 	}
 	j.reclaimTerminal()
 	signal.Stop(j.terminalRequests)
-	signal.Stop(j.terminationSignals)
 	_ = unix.Close(j.terminal)
 }

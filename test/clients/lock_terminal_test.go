@@ -192,12 +192,14 @@ func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) 
 		"signal": func(t *testing.T, _ *cluster.Cluster, commandID int) {
 			testutil.RequireNoError(t, syscall.Kill(findLockProcess(t, commandID), syscall.SIGTERM))
 		},
-		"repeated signal": func(t *testing.T, _ *cluster.Cluster, commandID int) {
+		// The signals continue during the command's cleanup, and while the release waits for the replica.
+		"repeated signal": func(t *testing.T, c *cluster.Cluster, commandID int) {
 			processID := findLockProcess(t, commandID)
 			time.Sleep(2 * supervisor.SignalRepetitionInterval)
-			for range 2 {
+			c.Replicas[0].Pause()
+			defer c.Replicas[0].Resume()
+			for startTime := time.Now(); time.Since(startTime) < supervisor.SignalRepetitionInterval*6/10; time.Sleep(20 * time.Millisecond) {
 				testutil.RequireNoError(t, syscall.Kill(processID, syscall.SIGTERM))
-				time.Sleep(20 * time.Millisecond)
 			}
 		},
 	} {
@@ -205,7 +207,7 @@ func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) 
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 			const command = `trap \"echo interrupted\" INT; trap \"sleep 0.3; echo terminated; exit\" TERM; echo \$\$ started; while :; do sleep 0.1; done`
-			terminal := startShell(t, c, `bash -c '"$0" lock job -- sh -c "exec >> $1; `+command+`" | cat; true' "$0" "$1"; read line`)
+			terminal := startShell(t, c, `bash -c '"$0" lock job --ttl 10m -- sh -c "exec >> $1; `+command+`" | cat; true' "$0" "$1"; read line`)
 			terminal.waitForLog("started")
 			var commandID int
 			testutil.RequireResult(fmt.Sscan(launcher.ReadLog(terminal.logPath), &commandID))(t)
@@ -215,6 +217,10 @@ func TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM(t *testing.T) 
 			terminal.waitForLog("interrupted\ninterrupted")
 			terminate(t, c, commandID)
 			terminal.waitForLog("interrupted\nterminated")
+			reader := c.NewClient()
+			testutil.WaitUntil(t, "the lock is released", func() bool {
+				return testutil.RequireResult(reader.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Count == 0
+			})
 		})
 	}
 }
