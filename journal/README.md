@@ -179,6 +179,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 |---|---|
 | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
 | [release-0.5](release-0.5.md) | Every run of release 0.5 on one machine, and which targets it meets |
+| [figures-0.6](figures-0.6.md) | Every run of release 0.6 beside 0.5 on one machine, and which targets it meets |
 | [release-comparison](release-comparison.md) | What is faster and slower than in the earlier releases |
 | [comparison-with-0.4](comparison-with-0.4.md) | What the executor, the proxy's order and the queues gain together |
 | [where-the-time-goes-one-machine](where-the-time-goes-one-machine.md) | The latency and the CPU time of `fleet` beside their limits, and what stands in the way |

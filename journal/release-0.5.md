@@ -80,7 +80,7 @@ All are direct. The four batch rates follow each other on one cluster.
 | 0.5, scale 0.02, 8 s | 6.9 | 0.48, 0.49, 0.43 | 0.98, 0.96, 0.85 | 1.88, 1.86, 1.63 | 2.13, 2.67, 1.71 | 0.2 | 2.83, 2.80, 2.60 | 267, 294, 297 | 0.01, 0.01, 0 | All met |
 | 0.4, the same | 6.9 | 0.50, 0.49, 0.46 | 1.04, 1.05, 0.96 | 1.81, 1.87, 1.67 | 1.98, 1.96, 1.85 | 0.2 | 2.92, 2.85, 2.75 | 286, 273, 281 | 0 | All met |
 
-At rate 10 the send lag shows that the generator is saturated too. Batch rate 1 did not run.
+At rate 10 the send lag shows that the generator is saturated too. Batch rate 1 did not run. On a busier host, with 1.6 cores of steal, the first row's read p99 was 18.
 
 ### `operations`
 

@@ -137,6 +137,7 @@ The build is `81b5c8d6`, and the commands are those above. Each column is one ru
   The last one's watches fell over 25 s behind, and 357,413 were cut off with an error; all other machines had 16.
   The destroyed replica was verified after 17 s, with a snapshot of 2.9 GiB, and the backup took 93 s.
   The leader changed once without a fault.
+- **Rates.** The deployed `fleet` served 342,000 requests/s. `broadcast` made 0.79 billion deliveries/s on 30 load machines, and 1.17 billion on 60, where the new proxies' delivery p50 was 93 and 111, and the last machine's p99 12,714 and 20,316. In `endurance` a replica used at most 2.2 cores on average, and 5.4 GiB.
 - **`herd`:** all 60,000 had their list after 22.5 s, and half after 5.0 s, with 33,908 timeouts. 113 calls ended with a stream reset.
 
 What stands in the way is still the machines: the bare path's p99 exceeds the objective of both `fleet` rows. Below that, a host proxy's cost per delivery limits `broadcast`.
