@@ -21,7 +21,7 @@ Cells list the runs in order, and none is omitted. Latencies are in ms. *Steal* 
 | A starved host regains a quarter of its deliveries | Not measured here. [Partly regained](starved-host-deliveries.md) |
 
 **What became worse.** Through both tiers, a watch event takes 17-22 ms at the median instead of 8-10. The probable cause is that a busy one-core proxy now spreads small updates over 25 ms; these runs do not isolate it.
-The largest RSS at rate 5 is 5% higher, after a longer load. Through proxies, a grant of 8,000 locks costs the replicas 64-68 µs against 64-65. No throughput fell by more than its noise.
+The largest RSS at rate 5 is 5% higher, after a longer load. Through proxies, a grant of 8,000 locks costs the replicas 64-68 µs against 64-65. A restart with 2 GB was slower in each pair, with a median of 2.9 s against 2.5; the ranges barely overlap, and the cause was not traced. No throughput fell by more than its noise.
 
 ## The fleet
 
@@ -88,6 +88,17 @@ The locks use commands of [queued-locks.sh](experiments/queued-locks.sh), with t
 | Is killed | 16, 19, 25; 14, 20, 32; 13, 14, 25 |
 | Freezes | 171, 196, 196; 173, 183, 203; 193, 193, 213 |
 | Is cut off | 208, 222, 270; 171, 212, 249; 214, 217, 225 |
+
+## Recovery
+
+[`recovery-time/measure.py`](experiments/recovery-time/measure.py) ran the steps `restart rebuild backup`, with 2.1 GB of snapshot, three replicas and no TLS. Steal was about 0.01 in every run.
+
+| Row | 0.6 | 0.5 |
+|---|---|---|
+| Restart, s; plain read | 2.86, 2.92, 2.52; 0.93, 0.90, 0.85 | 2.54, 2.18, 2.46; 0.82, 0.81, 0.88 |
+| Its peak RSS, MiB | 3,241, 3,324, 3,060 | 3,121, 3,015, 2,993 |
+| Rebuild, s | 2.31, 2.05, 2.04 | 1.93, 2.16, 1.98 |
+| Backup, MB/s | 997, 580, 986 | 952, 576, 1,085 |
 
 ## Not measured again
 
