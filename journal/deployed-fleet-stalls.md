@@ -43,7 +43,7 @@ An earlier delay of these updates waited for the next response on the same conne
 | The median second of those | 9, 8, 14 | 5, 7, 10 |
 | AMD, 20 s, a later machine | | 3.9 (0.05), 8.8 (0.07), 95 (6.9) |
 
-**The gain is in the ordinary second. Stalls of 30 to 100 ms are rarer, but remain.**
+**The gain is in the ordinary second. Stalls of 30 to 100 ms are rarer, but remain.** [figures-0.6](figures-0.6.md) has the runs of 60 s.
 
 **Cost.** Under that load an event reaches a worker about 9 ms later at the median: 19 instead of 10. Its p99 is 31 to 33 in runs without a stall, against 18 to 25. The CPU time per request did not change.
 

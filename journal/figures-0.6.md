@@ -103,3 +103,24 @@ The locks use commands of [queued-locks.sh](experiments/queued-locks.sh), with t
 ## Not measured again
 
 Every other figure of [release 0.5](release-0.5.md), including etcd's, and all runs on [separate machines](where-the-time-goes.md#release-05).
+
+## On an Intel host
+
+`4ff18d06` and 0.5 alternated on 32 vCPUs of an Intel Xeon (family 6, model 207), with 2 GB and the same generator. Its hypervisor withheld up to nine cores, so these runs are not in the manual.
+Single tests and builds ran on the core of the disk's interrupts during parts of the first two rounds.
+
+| Load | Build | Seconds | Read p50 | Read p99 | Steal | µs per request: replicas, or rack and host proxy | Objective |
+|---|---|---|---|---|---|---|---|
+| Deployed | 0.6 | 60 | 0.7; 0.8; 0.9 | 1.3; 5.4; 548.9 | 0.01; 0.83; 3.62 | 34.0 and 100; 38.5 and 112; 38.6 and 120 | met; missed; missed |
+| Deployed | 0.5 | 20 | 0.8; 0.9; 0.8 | 2.4; 8.0; 4.5 | 0.31; 1.07; 0.01 | 38.1 and 109; 39.2 and 116; 36.6 and 107 | met; missed; met |
+| Direct | 0.6 | 60 | 1.6; 2.2; 1.5 | 294.9; 1548.3; 20.1 | 5.10; 9.29; 0.72 | 20.0; 21.1; 19.1 | missed; missed; missed |
+| Rate 3 | 0.6 | 60 | 1.0; 1.4; 1.0 | 1.8; 10.0; 16.9 | 0.01; 1.01; 0.61 | 8.1; 8.7; 7.9 | met; missed; missed |
+| Rate 5 | 0.6 | 60 | 1.5; 2.1; 1.6 | 2.9; 593.9; 3.7 | 0.01; 3.97; 0.02 | 5.3; 5.6; 5.5 | met; missed; missed |
+| Rate 5 | 0.5 | 20 | 2.2; 5.6; 1.3 | 20.4; 7667.7; 3.8 | 1.06; 6.12; 0.01 | 6.8; 6.0; 6.5 | missed; missed; met |
+| Rate 7 | 0.6 | 10 | 1.9; 2.2; 2.2 | 8.3; 5.7; 23.0 | 0.01; 0.02; 0.01 | 4.1; 4.5; 4.5 | missed; missed; missed |
+| Rate 10 | 0.6 | 5 | 3.5; 4.4; 3.5 | 60.2; 286.7; 19.7 | 0.01; 0.89; 0.01 | 3.8; 3.6; 3.6 | missed; missed; missed |
+
+No answer failed a check. The direct runs with 5.1 and 9.3 cores of steal dropped 191 and 701,967 requests, and the latter had 44,659 refusals. The deployed run with 3.6 had 1,709 refusals.
+The third run at rate 5 missed only the p99.9, with 155 ms; the generator's own send lag was 147.
+
+The targets for CPU time, 28, 40 and 160 µs, are met on this machine, by 0.5 too. They say more about the cost of a wake-up on the host than about the program.
