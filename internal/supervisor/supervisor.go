@@ -164,12 +164,7 @@ func Start(holder *client.Lock, config client.Config, command Command) (*Supervi
 func (s *Supervisor) WaitForCommand(ctx context.Context) (exitCode int, err error) {
 	defer s.schedulePipe.Close()
 	defer s.reportPipe.Close()
-	defer func() {
-		// Otherwise the timer of markInterrupted does so, which protects the release too.
-		if s.job.closeTerminal(); !s.isInterrupted {
-			signal.Stop(s.job.terminationSignals)
-		}
-	}()
+	defer s.closeJobControl()
 	defer s.stopOutputCopy()
 	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
 	statuses, reports := descendants.reapChildren(s.guardID, false), readMessages[guardReport](s.reportPipe)
@@ -299,6 +294,13 @@ func (s *Supervisor) handleSignal(received os.Signal) {
 		s.schedule.InterruptCount++
 	} else if !s.isInterrupted {
 		s.markInterrupted()
+	}
+}
+
+// closeJobControl leaves the signals of an interrupted run to the timer of markInterrupted, which protects the release too.
+func (s *Supervisor) closeJobControl() {
+	if s.job.closeTerminal(); !s.isInterrupted {
+		signal.Stop(s.job.terminationSignals)
 	}
 }
 
