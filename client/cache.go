@@ -8,16 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-const (
-	cachePageKeyCount = 1000
-	// maxCacheLag is how long a cache counts as current after the start of a read whose revision it has reached.
-	maxCacheLag = 3 * progressInterval
-)
+// maxCacheLag is how long a cache counts as current after the start of a read whose revision it has reached.
+const maxCacheLag = 3 * progressInterval
 
 // Cache is a local copy of the keys under a prefix. It is always their exact state at one revision, which never decreases within one cluster.
 type Cache struct {
@@ -107,6 +103,7 @@ func (c *Cache) getStatusLocked() CacheStatus {
 func (c *Cache) followChanges(ctx context.Context) {
 	ctx, cancel := joinContexts(ctx, c.client.connection.ctx)
 	defer cancel(nil)
+	delay := maxRetryDelay
 	for err := error(nil); ; err = c.listKeys(ctx) {
 		if err == nil {
 			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision}
@@ -118,16 +115,21 @@ func (c *Cache) followChanges(ctx context.Context) {
 			watchCtx, stopSampling := context.WithCancelCause(c.cluster.bindContext(ctx))
 			var sampler sync.WaitGroup
 			sampler.Go(func() { stopSampling(c.sampleRevisions(watchCtx)) })
+			startTime := readClock()
 			err = c.client.connection.runWatcher(watchCtx, w)
+			if readClock()-startTime > maxListingDelay {
+				delay = maxRetryDelay
+			}
 			stopSampling(nil)
 			sampler.Wait()
 		}
 		c.mutex.Lock()
 		c.err = err
 		c.mutex.Unlock()
-		if !sleepUnlessDone(ctx, maxRetryDelay) {
+		if !sleepUnlessDone(ctx, chooseRetryDelay(delay, 0)) {
 			return
 		}
+		delay = increaseListingDelay(delay)
 	}
 }
 
@@ -168,7 +170,7 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	}
 	c.cluster, ctx = source, source.bindContext(ctx)
 	startTime := readClock()
-	values, revision, err := c.readValues(ctx)
+	values, revision, err := listing{client: c.client, key: c.key, rangeEnd: c.rangeEnd}.readValues(ctx)
 	if err != nil {
 		return clientv3.ContextError(ctx, err)
 	}
@@ -181,26 +183,6 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	return nil
 }
 
-// readValues reads the prefix in pages at the current revision, and returns that revision.
-func (c *Cache) readValues(ctx context.Context) (map[string]string, int64, error) {
-	values := map[string]string{}
-	request := &etcdserverpb.RangeRequest{Key: []byte(c.key), RangeEnd: []byte(c.rangeEnd), Limit: cachePageKeyCount}
-	for {
-		response, err := c.client.rawKV.Range(ctx, request)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, keyValue := range response.Kvs {
-			values[string(keyValue.Key)] = string(keyValue.Value)
-			request.Key = []byte(string(keyValue.Key) + "\x00")
-		}
-		request.Revision = cmp.Or(request.Revision, response.Header.Revision)
-		if !response.More {
-			return values, request.Revision, nil
-		}
-	}
-}
-
 func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -209,11 +191,7 @@ func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {
 		return
 	}
 	for _, event := range events {
-		if event.Type == mvccpb.Event_DELETE {
-			delete(c.values, string(event.Kv.Key))
-		} else {
-			c.values[string(event.Kv.Key)] = string(event.Kv.Value)
-		}
+		applyEvent(c.values, event)
 	}
 	c.signalChangeLocked()
 }

@@ -116,8 +116,8 @@
 // # Cache
 //
 // A cache always shows the exact state of its prefix at one revision. It resumes after a failover, and lists the keys
-// again after a compaction. Get reads one key, and GetSnapshot copies all of them, with a channel that is closed at the
-// next change.
+// again after a compaction, even if that takes longer than the history lasts. Get reads one key, and GetSnapshot copies
+// all of them, with a channel that is closed at the next change.
 //
 // GetStatus returns the revision and IsCurrent, which is true if the cache has every change that is older than 3 s. To
 // know that, each cache makes one linearizable read a second, and compares the revisions. Use the client's Get where a

@@ -82,20 +82,27 @@ class Connection:
         return (await self.read_range(context, pb.RangeRequest(key=readable_key, count_only=True))).header.revision
 
     async def read_pages(
-        self, context: Context, key: bytes, range_end: bytes, decode: Callable[[pb.KeyValue], _Result]
-    ) -> tuple[list[_Result], int]:
-        """Return the keys of a range at one revision, and that revision. Call it only on a bound connection.
+        self,
+        context: Context,
+        key: bytes,
+        range_end: bytes,
+        decode: Callable[[pb.KeyValue], _Result],
+        is_pinned: bool = True,
+    ) -> tuple[dict[bytes, _Result], int]:
+        """Return the keys of a range, and the revision of the last page. Call it only on a bound connection.
 
+        If is_pinned, all pages have the revision of the first.
         Each page is decoded on arrival, because renewals wait for any one step of the event loop.
         """
-        key_values: list[_Result] = []
+        values: dict[bytes, _Result] = {}
         request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
         while True:
             page = await self.read_range(context, request)
-            key_values += map(decode, page.key_values)
-            request.revision = request.revision or page.header.revision
+            values.update((stored.key, decode(stored)) for stored in page.key_values)
+            revision = request.revision or page.header.revision
             if not page.has_more:
-                return key_values, request.revision
+                return values, revision
+            request.revision = revision if is_pinned else 0
             request.key = page.key_values[-1].key + b"\0"
 
     async def list_contenders(

@@ -5,13 +5,15 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
+import math
 import struct
 
 from . import _etcd_pb2 as pb
 from ._arguments import convert_timeout
-from ._connection import MAX_RETRY_DELAY, Connection
+from ._connection import Connection
 from ._context import Context, Flag, read_clock
 from ._interface import BlockingResource, Call, Resource, run_as_call
+from ._listing import MAX_LISTING_DELAY, ListingBackoff, list_range
 from ._runtime import Runtime
 from ._watch import PROGRESS_INTERVAL, Watcher
 from .errors import ClosedError, QuorateError
@@ -120,14 +122,19 @@ class BaseCache(Resource):
         self._context.cancel(ClosedError("the cache is closed"))
 
     async def _follow_changes(self) -> None:
+        backoff = ListingBackoff()
         while not self._context.has_ended():
+            watch_start_time = math.inf
             try:
                 if self._error:
                     await self._list_keys(self._context)
+                watch_start_time = read_clock()
                 await self._watcher.follow_changes(self._context, self._apply_changes)
             except QuorateError as error:
                 self._error = error
-            await self._context.sleep_unless_ended(MAX_RETRY_DELAY)
+            if read_clock() - watch_start_time > MAX_LISTING_DELAY:
+                backoff = ListingBackoff()
+            await backoff.sleep_unless_ended(self._context)
 
     async def _sample_revisions(self) -> None:
         send_time = self._current_until - _MAX_LAG
@@ -155,10 +162,9 @@ class BaseCache(Resource):
         """Replace the values, and the watcher of their later changes."""
         connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
         start_time = read_clock()
-        values: dict[bytes, bytes | None] = {}
-        _, revision = await connection.read_pages(
-            context, self._key, self._range_end, lambda stored: values.setdefault(stored.key, stored.value)
-        )
+        values: dict[bytes, bytes | None]
+        key_range = (self._key, self._range_end)
+        values, revision = await list_range(connection, context, key_range, lambda stored: stored.value)
         values[_HEADER_KEY] = self._values.get(_HEADER_KEY)
         if values != self._values:
             self._signal_change()

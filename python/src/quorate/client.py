@@ -24,6 +24,7 @@ from ._failover import Selector
 from ._holder import Holder
 from ._interface import BlockingResource, Call, Resource, check_timeout, prepare_opening, prepare_wait, run_as_call
 from ._link import COORDINATION_SERVICE, Link, Metadata
+from ._listing import list_range
 from ._lock_lease import ALL_NAMES, LockLease
 from ._lock_queries import find_leader, list_free_locks
 from ._registry import AdoptionFactory, Registry
@@ -154,8 +155,8 @@ class BaseClient(Resource, Generic[_Session, _Lock, _Cache, _Watch, _WorkQueue])
         key, range_end = encode_prefix(prefix)
 
         async def read_keys(context: Context) -> list[KeyValue]:
-            key_values, _ = await self._bind_connection().read_pages(context, key, range_end, decode_key_value)
-            return key_values
+            key_values, _ = await list_range(self._bind_connection(), context, (key, range_end), decode_key_value)
+            return list(key_values.values())
 
         return self._prepare_request(read_keys)
 

@@ -12,6 +12,7 @@ from ._arguments import convert_timeout
 from ._connection import Connection
 from ._context import Context, Flag
 from ._interface import BlockingResource, Call, Resource, run_as_call
+from ._listing import list_range
 from ._runtime import Runtime
 from ._watch import Watcher
 from .errors import ClosedError, QuorateError
@@ -102,7 +103,8 @@ async def open_change_buffer(
 ) -> ChangeBuffer:
     existing_keys = None
     if include_existing:
-        existing_keys, revision = await connection.read_pages(context, *key_range, decode_key_value)
+        key_values, revision = await list_range(connection, context, key_range, decode_key_value)
+        existing_keys = list(key_values.values())
     else:
         revision = await connection.read_revision(context, key_range[0])
     if after_revision is not None:
