@@ -353,6 +353,9 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [command-without-epoch](command-without-epoch.md) | A timed-out `Proclaim` overwrote a later one |
 | [idle-write-session](idle-write-session.md) | A failover failed the first writes of an idle proxy |
 | [merged-list-starvation](merged-list-starvation.md) | A merged list never finished while identical ones timed out |
+| [merged-list-paused-worker](merged-list-paused-worker.md) | One paused worker delayed another's list by 14 s |
+| [shared-evaluation-turn](shared-evaluation-turn.md) | One client's queued reads delayed others' identical lists |
+| [relisting](relisting.md) | Caches that listed again together never finished |
 | [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
 | [proxy-after-restore-and-replacements](proxy-after-restore-and-replacements.md) | Proxies refused a restored cluster for good |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |

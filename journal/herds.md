@@ -79,5 +79,4 @@ Each host fetches the list at least twice, because its first call is sent before
 ## What remains
 
 - The target of 60,000 clients through proxies in 15 s does not fit one machine. etcd's client needs about 9 ms to receive and decode a list, which is 36 cores for 15 s, and 3,000 host proxies take about 40 MiB each.
-- A group's evaluation waits for a core in the turn of its first caller. A client with many queued reads can so delay others' identical ones.
 - Only `Range` is shared, up to 32 MiB. Read-only transactions and `RangeStream` gain only the order of time slices.

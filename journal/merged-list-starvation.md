@@ -8,8 +8,10 @@
 
 **Fix.** The call with the latest deadline goes next. One without a deadline counts as waiting as long again as it already has, so it overtakes short calls in time.
 
-**Rejected.** The oldest call has the least time left in a herd with equal timeouts. An upstream call that outlives its client would have to follow the abandonment of every merged call; it was not built.
+**Second fix.** Clients that kept canceling long before a late deadline still aborted the lists of others. The upstream call now ends only when all merged calls are abandoned. The latest deadline still goes next, because a call that is abandoned while it waits for credit loses its turn.
 
-**Cost.** A scan of the waiting calls for each upstream list. Clients that keep canceling long before a late deadline still abort the lists of others.
+**Rejected.** The oldest call has the least time left in a herd with equal timeouts.
 
-**Test.** `TestMergedListFinishesBesideListsThatKeepTimingOut`. Its first version passed without the fix, because the proxy left the slow relay for the replica's own address.
+**Cost.** A scan of the waiting calls for each upstream list.
+
+**Tests.** `TestMergedListFinishesBesideListsThatAreCanceledEarly` and `TestMergedListFinishesBesideListsThatKeepTimingOut`. The latter's first version passed without the fix, because the proxy left the slow relay for the replica's own address.

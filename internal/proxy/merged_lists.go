@@ -15,10 +15,11 @@ import (
 const (
 	// maxMergedListBytes bounds a response that the proxy holds as a whole for several clients.
 	maxMergedListBytes = 32 << 20
-	// Such a response reaches its clients in about transferRoundCount rounds. A slow client holds up the next round
-	// for maxTransferSlotTime at most.
-	transferRoundCount  = 16
-	maxTransferSlotTime = time.Second
+	// Such a response reaches its connections in about transferRoundCount rounds. A slow one holds up the next round
+	// for maxTransferSlotTime at most, and one that accepts no data for maxTransferStallTime.
+	transferRoundCount   = 16
+	maxTransferSlotTime  = time.Second
+	maxTransferStallTime = 200 * time.Millisecond
 )
 
 // listMerger sends one large list upstream for many workers. While a list is unanswered, identical ones wait.
@@ -72,6 +73,11 @@ func (m *listMerger) mergeWaitingCalls(c *separateCall) {
 	defer m.mutex.Unlock()
 	c.mergedCalls = append(c.mergedCalls, m.waiting[c.listKey]...)
 	m.waiting[c.listKey] = nil
+	receivers := slices.Clone(c.mergedCalls)
+	for _, receiver := range receivers {
+		receiver.listSender.Store(c)
+	}
+	c.listReceivers.Store(&receivers)
 }
 
 // startNextList follows the response to c, or its failure. It waits for no client to read. The calls that are still
@@ -82,6 +88,7 @@ func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) 
 		return
 	}
 	c.listKey = ""
+	c.listReceivers.Store(nil)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	waiting := append(c.mergedCalls, m.waiting[key]...) //nolint:gocritic // It takes over mergedCalls.
@@ -97,8 +104,9 @@ func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) 
 	flushQueue.Defer(next.forwardedCall)
 }
 
-// findLongestLivedCall returns the index of the call that its client is expected to abandon last, because that aborts
-// the list for all. A client without a deadline is expected to wait as long again as it already has.
+// findLongestLivedCall returns the index of the call that its client is expected to abandon last, because the next
+// one must wait for credit again if that happens before the list is sent. A client without a deadline is expected to
+// wait as long again as it already has.
 func findLongestLivedCall(calls []*separateCall, now time.Duration) (longestIndex int) {
 	longestTime := time.Duration(math.MinInt64)
 	for index, call := range calls {
@@ -169,23 +177,54 @@ func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCom
 	return true
 }
 
-// transferMessage completes calls a few at a time, the oldest first. If all shared the link or the clients' cores at
-// once, they would miss their deadlines together.
+// transferMessage completes calls a few connections at a time, the oldest first. If all shared the link or the clients'
+// cores at once, they would miss their deadlines together.
 func transferMessage(calls []*separateCall, message []byte, timeout time.Duration) {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
-	slots := make(chan struct{}, max(len(calls)/transferRoundCount, 2))
-	for _, call := range calls {
+	groups := groupCallsByConnection(calls)
+	slots := make(chan struct{}, max(len(groups)/transferRoundCount, 2))
+	for _, group := range groups {
 		slots <- struct{}{}
+		transfers.Go(func() { transferToConnection(group, message, timeout, sync.OnceFunc(func() { <-slots })) })
+	}
+}
+
+// groupCallsByConnection keeps the order of the connections' first calls.
+func groupCallsByConnection(calls []*separateCall) (groups [][]*separateCall) {
+	groupIndexes := map[uint64]int{}
+	for _, call := range calls {
+		index, exists := groupIndexes[call.caller.ClientID]
+		if !exists {
+			index = len(groups)
+			groupIndexes[call.caller.ClientID] = index
+			groups = append(groups, nil)
+		}
+		groups[index] = append(groups[index], call)
+	}
+	return groups
+}
+
+// transferToConnection calls releaseSlot at least once.
+func transferToConnection(calls []*separateCall, message []byte, timeout time.Duration, releaseSlot func()) {
+	defer releaseSlot()
+	defer time.AfterFunc(maxTransferSlotTime, releaseSlot).Stop()
+	stallTimer := time.AfterFunc(maxTransferStallTime, releaseSlot)
+	defer stallTimer.Stop()
+	var transfers sync.WaitGroup
+	for _, call := range calls {
 		transfers.Go(func() {
-			releaseSlot := sync.OnceFunc(func() { <-slots })
-			timer := time.AfterFunc(maxTransferSlotTime, releaseSlot)
-			call.client.(rpc.Call).ReplyInParts(rpc.NewSlicedResponse(message, timeout))
-			timer.Stop()
-			releaseSlot()
+			response := rpc.NewSlicedResponse(message, timeout)
+			writePart := response.WritePart
+			response.WritePart = func(write func([]byte)) error {
+				stallTimer.Reset(maxTransferStallTime)
+				return writePart(write)
+			}
+			call.client.(rpc.Call).ReplyInParts(response)
 			var flushQueue rpc.FlushQueue
 			call.releaseCall(&flushQueue)
 			flushQueue.Flush()
 		})
 	}
+	transfers.Wait()
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,10 @@ type separateCall struct {
 	listKey         string
 	mergedCalls     []*separateCall
 	hasPassedMerger bool
+	// listReceivers are the mergedCalls of the latest attempt, and listSender is the call with which this one was last
+	// merged. Cancel uses them on any goroutine, so the slice is immutable.
+	listReceivers atomic.Pointer[[]*separateCall]
+	listSender    atomic.Pointer[separateCall]
 	// timeoutAtHold is the time from holdTime, at which the call reached the listMerger, until its deadline, if any.
 	holdTime      time.Duration
 	timeoutAtHold time.Duration
@@ -81,9 +86,25 @@ func (c *separateCall) getSlots() *streamSlots {
 // Cancel implements rpc.Canceler.
 func (c *separateCall) Cancel() {
 	c.isCanceled.Store(true)
-	if response := c.response.Load(); response != nil {
+	c.cancelResponseIfAbandoned()
+	if sender := c.listSender.Load(); sender != nil {
+		sender.cancelResponseIfAbandoned()
+	}
+}
+
+func (c *separateCall) cancelResponseIfAbandoned() {
+	if response := c.response.Load(); response != nil && c.isResponseAbandoned() {
 		response.executor.Post(rpc.FlusherFunc(response.stream.Cancel))
 	}
+}
+
+// isResponseAbandoned reports whether the clients of c and of all calls that are merged with it have given up.
+func (c *separateCall) isResponseAbandoned() bool {
+	if !c.isCanceled.Load() {
+		return false
+	}
+	receivers := c.listReceivers.Load()
+	return receivers == nil || !slices.ContainsFunc(*receivers, func(call *separateCall) bool { return !call.isCanceled.Load() })
 }
 
 func (c *separateCall) getReservedBytes() int {

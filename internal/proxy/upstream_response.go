@@ -59,7 +59,7 @@ func (c *separateCall) openResponse(flushQueue *rpc.FlushQueue, l *link, method 
 	if c.method.isRepeatable || c.method == fetchMethod {
 		l.addMovableCall(r)
 	}
-	if c.response.Store(r); c.isCanceled.Load() {
+	if c.response.Store(r); c.isResponseAbandoned() {
 		r.stream.Cancel(flushQueue)
 	}
 	return r

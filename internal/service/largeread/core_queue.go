@@ -1,7 +1,9 @@
 package largeread
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/budget"
@@ -16,6 +18,8 @@ const (
 	// So a crowd of reads finishes one after the other, instead of all at the end, and a longer read delays no other
 	// by more than that.
 	maxPreferredSliceCount = 64
+	// maxSharedRequestClients bounds the entries that one sharedCoreRequest adds to the queue.
+	maxSharedRequestClients = 8
 )
 
 // coreQueue shares a number of cores among clients.
@@ -81,5 +85,35 @@ func (q *coreQueue) assignCoreLocked() {
 	} else {
 		q.preferredCount = 0
 		q.others.TakeItem()()
+	}
+}
+
+// sharedCoreRequest is a task for which several clients wait. It runs in the first turn of any of them, so that the
+// queued reads of one do not delay the others.
+type sharedCoreRequest struct {
+	queue *coreQueue
+	// run gets a goroutine, and must release the core.
+	run       func()
+	clients   []budget.ClientPath
+	isStarted atomic.Bool
+}
+
+// addClient returns false if further clients have no effect. It is not safe for concurrent use.
+func (r *sharedCoreRequest) addClient(client budget.ClientPath) bool {
+	if r.isStarted.Load() || len(r.clients) == maxSharedRequestClients {
+		return false
+	}
+	if !slices.Contains(r.clients, client) {
+		r.clients = append(r.clients, client)
+		r.queue.requestCore(client, false, r.startTask)
+	}
+	return true
+}
+
+func (r *sharedCoreRequest) startTask() {
+	if r.isStarted.Swap(true) {
+		go r.queue.releaseCore()
+	} else {
+		go r.run()
 	}
 }

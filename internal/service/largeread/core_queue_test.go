@@ -3,6 +3,7 @@ package largeread
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"quorate/internal/platform/budget"
 )
@@ -51,4 +52,29 @@ func TestLongReadsDelayShortReadByTheirPreferredSlices(t *testing.T) {
 	if maxTime := 3*(maxPreferredSliceCount+1) + 1; finishTimes[3] > maxTime {
 		t.Errorf("the short read finished after %d slices, expected at most %d", finishTimes[3], maxTime)
 	}
+}
+
+func TestSharedEvaluationRunsInFirstTurnOfAnyCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queuedReadCount = 100
+		busyClient, idleClient := budget.ClientPath{1}, budget.ClientPath{2}
+		scheduler := &Scheduler{readCores: newCoreQueue(1)}
+		queue := &scheduler.readCores
+		startedCount := 0
+		for range queuedReadCount {
+			queue.requestCore(busyClient, false, func() { startedCount++ })
+		}
+		group := &readGroup{scheduler: scheduler, waitingCounts: map[budget.ClientPath]int{idleClient: 1}}
+		group.startEvaluationLocked(&RangeCall{read: &Read{scheduler: scheduler, client: busyClient}})
+		var precedingCounts []int
+		group.evaluation.run = func() { precedingCounts = append(precedingCounts, startedCount) }
+		for range queuedReadCount + 1 {
+			queue.releaseCore()
+			synctest.Wait()
+		}
+		if !slices.Equal(precedingCounts, []int{2}) || queue.freeCoreCount != 1 {
+			t.Errorf("the evaluation ran after %v reads, and %d cores are free, expected [2] and 1",
+				precedingCounts, queue.freeCoreCount)
+		}
+	})
 }

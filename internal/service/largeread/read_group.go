@@ -50,8 +50,11 @@ type readGroup struct {
 	request      string
 	waiting      budget.FairQueue[*RangeCall]
 	lastSequence uint64
-	isEvaluating bool
-	response     sharedResponse
+	// waitingCounts is the number of calls in waiting for each client that has any.
+	waitingCounts map[budget.ClientPath]int
+	// evaluation is nil unless one waits for a core or runs.
+	evaluation *sharedCoreRequest
+	response   sharedResponse
 	// windowBytes is the size of the transfers that count toward maxWindowBytes.
 	windowBytes int
 }
@@ -76,7 +79,7 @@ func (r *Read) StartRange(flushQueue *rpc.FlushQueue, call *RangeCall) {
 	defer s.groupMutex.Unlock()
 	g := s.groups[string(call.Request)]
 	if g == nil {
-		g = &readGroup{scheduler: s, request: string(call.Request)}
+		g = &readGroup{scheduler: s, request: string(call.Request), waitingCounts: map[budget.ClientPath]int{}}
 		s.groups[g.request] = g
 	}
 	g.lastSequence++
@@ -84,6 +87,10 @@ func (r *Read) StartRange(flushQueue *rpc.FlushQueue, call *RangeCall) {
 	call.sequence = g.lastSequence
 	call.arrivalTime = clock.ReadMonotonic()
 	g.waiting.AddItem(r.client, call)
+	g.waitingCounts[r.client]++
+	if g.evaluation != nil {
+		g.evaluation.addClient(r.client)
+	}
 	g.startCallsLocked()
 }
 
@@ -93,25 +100,43 @@ func (g *readGroup) getWindowLimit() int {
 
 // startCallsLocked follows every change of g.
 func (g *readGroup) startCallsLocked() {
-	for !g.isEvaluating && !g.waiting.IsEmpty() && g.windowBytes < g.getWindowLimit() {
-		call := g.waiting.TakeItem()
+	for g.evaluation == nil && !g.waiting.IsEmpty() && g.windowBytes < g.getWindowLimit() {
+		call := g.takeCallLocked()
 		if call.sequence <= g.response.lastSequence {
 			g.startTransferLocked(call)
 			continue
 		}
-		g.isEvaluating = true
 		g.response = sharedResponse{}
-		call.read.startOnCore(func() { g.evaluateRequest(call) })
+		g.startEvaluationLocked(call)
 	}
 	if g.waiting.IsEmpty() {
 		g.response = sharedResponse{}
-		if !g.isEvaluating && g.windowBytes == 0 {
+		if g.evaluation == nil && g.windowBytes == 0 {
 			delete(g.scheduler.groups, g.request)
 		}
 	}
 }
 
-// evaluateRequest runs on the core that call has been assigned. After an error, the next call evaluates the request.
+func (g *readGroup) takeCallLocked() *RangeCall {
+	call := g.waiting.TakeItem()
+	g.waitingCounts[call.read.client]--
+	if g.waitingCounts[call.read.client] == 0 {
+		delete(g.waitingCounts, call.read.client)
+	}
+	return call
+}
+
+func (g *readGroup) startEvaluationLocked(call *RangeCall) {
+	g.evaluation = &sharedCoreRequest{queue: &g.scheduler.readCores, run: func() { g.evaluateRequest(call) }}
+	g.evaluation.addClient(call.read.client)
+	for client := range g.waitingCounts {
+		if !g.evaluation.addClient(client) {
+			break
+		}
+	}
+}
+
+// evaluateRequest runs on the core that the group has been assigned. After an error, the next call evaluates the request.
 func (g *readGroup) evaluateRequest(call *RangeCall) {
 	s, r := g.scheduler, call.read
 	s.groupMutex.Lock()
@@ -142,7 +167,7 @@ func (g *readGroup) evaluateRequest(call *RangeCall) {
 	}
 
 	s.groupMutex.Lock()
-	g.isEvaluating = false
+	g.evaluation = nil
 	if needsTransfer {
 		g.response = response
 		g.startTransferLocked(call)

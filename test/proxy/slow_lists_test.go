@@ -1,4 +1,4 @@
-package knownissues
+package proxy
 
 import (
 	"context"
@@ -27,9 +27,7 @@ func putListKeys(t *testing.T, writer *clientv3.Client, keyCount int) {
 	}
 }
 
-// The proxy sends a merged response to two calls at a time, and waits a second for each that does not read.
-func TestKnownIssueMergedListWaitsBehindPausedWorker(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestMergedListDoesNotWaitBehindPausedWorker(t *testing.T) {
 	t.Parallel()
 	const pausedListCount, maxLatency = 30, 5 * time.Second
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
@@ -54,9 +52,8 @@ func TestKnownIssueMergedListWaitsBehindPausedWorker(t *testing.T) {
 	}
 }
 
-// The call with the latest deadline goes upstream for all, and its client can cancel it earlier.
-func TestKnownIssueMergedListStarvesBesideListsThatAreCanceledEarly(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The call with the latest deadline goes upstream for all, and its client cancels it before the response.
+func TestMergedListFinishesBesideListsThatAreCanceledEarly(t *testing.T) {
 	t.Parallel()
 	const workerCount, listCount = 10, 3
 	const cancellationDelay, listTimeout = 150 * time.Millisecond, 10 * time.Second
@@ -86,10 +83,8 @@ func TestKnownIssueMergedListStarvesBesideListsThatAreCanceledEarly(t *testing.T
 	}
 }
 
-// A cache reads all pages at the revision of the first, and starts again if that is compacted. The relay stands for a
-// link that many caches share after an outage.
-func TestKnownIssueCacheNeverFinishesListThatOutlastsHistory(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The relay stands for a link that many caches share after an outage.
+func TestCacheFinishesListThatOutlastsHistory(t *testing.T) {
 	t.Parallel()
 	const historyDuration, recoveryTimeout = 200 * time.Millisecond, 20 * time.Second
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
