@@ -84,6 +84,8 @@ func TuneCollectorForStore(ctx context.Context, getStoreBytes func() int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	var peakScannedBytes uint64
 	var growth storeGrowth
+	// The runtime applies the percentage to each new live size. One for a small heap would let a burst multiply a large one.
+	cycleEnds := notifyCycleEnds(ctx)
 	for appliedPercent := 0; ; {
 		metrics.Read(samples)
 		peakScannedBytes = max(peakScannedBytes, samples[1].Value.Uint64())
@@ -94,10 +96,30 @@ func TuneCollectorForStore(ctx context.Context, getStoreBytes func() int64) {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
-		if !clock.SleepUntilTick(ctx, tuneInterval) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-cycleEnds:
+		case <-time.After(clock.GetTimeUntilTick(tuneInterval)):
 		}
 	}
+}
+
+// notifyCycleEnds returns a channel that receives soon after each cycle of the collector, until ctx ends.
+func notifyCycleEnds(ctx context.Context) <-chan struct{} {
+	cycleEnds := make(chan struct{}, 1)
+	var notify func(struct{})
+	notify = func(struct{}) {
+		if ctx.Err() == nil {
+			runtime.AddCleanup(new(*byte), notify, struct{}{})
+		}
+		select {
+		case cycleEnds <- struct{}{}:
+		default:
+		}
+	}
+	runtime.AddCleanup(new(*byte), notify, struct{}{})
+	return cycleEnds
 }
 
 type heapSample struct {

@@ -101,3 +101,14 @@ func TestHeapLimitExceedsItsTargetOnlyForReachableMemory(t *testing.T) {
 		return debug.SetMemoryLimit(-1) == targetBytes
 	})
 }
+
+func TestEachCycleIsNotified(t *testing.T) {
+	cycleEnds := notifyCycleEnds(t.Context())
+	for range 3 {
+		testutil.WaitUntil(t, "the end of a cycle is notified", func() bool {
+			runtime.GC()
+			return len(cycleEnds) > 0
+		})
+		<-cycleEnds
+	}
+}

@@ -79,7 +79,8 @@ func (w *chunkWriter) chargeSource(byteCount int) {
 func (w *chunkWriter) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0 && w.err == nil; {
 		if len(w.segment) == segmentBytes {
-			if !w.framer.hasOpenChunk() && w.tryReserve(memoryPerChunkByte*segmentBytes) {
+			// The rest of a document that is already split gains nothing from a large chunk.
+			if !w.isInsideDocument && w.tryReserve(memoryPerChunkByte*segmentBytes) {
 				w.fullSegments, w.segment = append(w.fullSegments, w.segment), make([]byte, 0, segmentBytes)
 			} else {
 				w.writeChunk(true)

@@ -148,6 +148,11 @@ func (s *localStream) SendMsg(message any) error {
 func (s *localStream) RecvMsg(message any) error {
 	select {
 	case response := <-s.responses:
+		if encoded, isRaw := message.(*[]byte); isRaw {
+			// The call has copied response for this stream alone.
+			*encoded = response
+			return nil
+		}
 		return rpc.UnmarshalMessage(response, message)
 	case <-s.done:
 		if s.err != nil {

@@ -30,12 +30,15 @@ func (c *bridgedCall) GetWritableBytes() int {
 
 // SendPart assembles the message, unless c.forwardsParts.
 func (c *bridgedCall) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
+	prefix, byteCount := rpc.EncodePartPrefix(parts, followingBytes)
+	c.assembledMessage = slices.Grow(c.assembledMessage, len(prefix)+byteCount)
 	if c.forwardsParts && !c.isInsideMessage {
-		prefix, _ := rpc.EncodePartPrefix(parts, followingBytes)
-		c.assembledMessage = prefix[:]
+		c.assembledMessage = append(c.assembledMessage, prefix[:]...)
 	}
-	c.assembledMessage, c.isInsideMessage = append(c.assembledMessage, slices.Concat(parts...)...), followingBytes > 0
-	if c.forwardsParts || !c.isInsideMessage {
+	for _, part := range parts {
+		c.assembledMessage = append(c.assembledMessage, part...)
+	}
+	if c.isInsideMessage = followingBytes > 0; c.forwardsParts || !c.isInsideMessage {
 		c.responses.PushMessage(flushQueue, c.assembledMessage)
 		c.assembledMessage = nil
 	}
