@@ -51,5 +51,5 @@ Both fail if the limit that refuses those puts is removed or answers otherwise. 
 Under the race detector, `TestBurstOfLargePutsIsAccepted` failed through the proxies, in five of five runs on one core. The first guess was the 5 s that a call without a deadline may wait, but a long deadline changed nothing.
 By reading, a proxy that needs seconds to receive a burst sees a lasting excess, and refuses as it should under overload. The test passes on one core without instrumentation, and is skipped with it.
 
-`TestKnownIssueSlowProxyRefusesPartOfBurstOfLargePuts` shows it without instrumentation: 32 clients send 96 puts to a host proxy with 0.05 cores. It failed in 3 of 3 runs.
+It has been [fixed](slow-burst-refused.md) since. `TestSlowProxyAcceptsBurstOfLargePuts` showed it without instrumentation: 32 clients send 96 puts to a host proxy with 0.05 cores. It failed in 3 of 3 runs.
 The same quota on the rack proxy caused no refusal in 3 runs, and neither did 300 puts of one client with the host proxy at 0.1 or 0.03 cores.

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -49,9 +48,6 @@ func forEachTier(t *testing.T, memoryLimit string, run func(*testing.T, []*clien
 }
 
 func TestBurstOfLargePutsIsAccepted(t *testing.T) {
-	if memory.IsRaceBuild() {
-		t.Skip("an instrumented proxy takes seconds to receive the burst, which is then a lasting excess")
-	}
 	t.Parallel()
 	forEachTier(t, "4GiB", func(t *testing.T, clients []*clientv3.Client) {
 		for _, burst := range []struct{ clientCount, putCount, valueBytes int }{
@@ -89,9 +85,8 @@ func TestBurstOfLargeReadsIsAnswered(t *testing.T) {
 	})
 }
 
-// The proxy takes seconds to receive the burst, and treats that as a lasting excess. See journal/bursts.md.
-func TestKnownIssueSlowProxyRefusesPartOfBurstOfLargePuts(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The proxy takes seconds to receive the burst, as it would a lasting excess. See journal/slow-burst-refused.md.
+func TestSlowProxyAcceptsBurstOfLargePuts(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit", "4GiB"}})
 	rackProxy := c.StartProxy()

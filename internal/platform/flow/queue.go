@@ -28,7 +28,8 @@ const (
 	maxLargeCost = 4 << 10
 	// maxClientRequestCount bounds the waiting requests of one client. Its share of the memory bounds their size.
 	maxClientRequestCount = 16 << 10
-	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
+	// While the queue is overloaded, a small request that has waited for overloadTimeout is refused. A large one waits until
+	// its deadline is near: a burst of those takes seconds to arrive, as a lasting excess does, and a retry would be sent in full.
 	overloadTimeout = 30 * time.Millisecond
 	// defaultTimeout bounds the wait of a request without a deadline.
 	defaultTimeout = 5 * time.Second
@@ -238,7 +239,7 @@ func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
 func (q *Queue[Owner]) isTooLate(now time.Duration, r *Request[Owner]) bool {
 	// The next response, which frees a credit, may be half a round trip away.
 	return r.Class != ClassEssential &&
-		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || q.detector.hasWaitedTooLong(now-r.time))
+		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || r.Cost <= maxSmallCost && q.detector.hasWaitedTooLong(now-r.time))
 }
 
 // TakeAll returns all waiting requests.

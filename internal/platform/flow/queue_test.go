@@ -277,6 +277,16 @@ func TestLargeWritesFillTheLinkAndDelayNoLightWriter(t *testing.T) {
 	}
 }
 
+func TestLastingExcessOfLargeWritesKeepsGoodputAndDelaysNoLightWriter(t *testing.T) {
+	const capacity, cost = 80 << 10, 100
+	m := newModel(10, capacity)
+	large := m.addWorkers(4, worker{getRate: buildConstant(3.0 * capacity / cost / 40), cost: cost}, 6*time.Second, 12*time.Second)
+	light := m.addWorkers(1, worker{getRate: buildConstant(5.0)}, 6*time.Second, 12*time.Second)
+	m.runModel(t, 16*time.Second)
+	requireService(t, "large", large, 0.95*capacity/cost, deadline, true)
+	requireService(t, "light", light, 40, 200*time.Millisecond, false)
+}
+
 func TestGreedyWorkerDelaysNoOther(t *testing.T) {
 	for _, greedy := range []worker{{getRate: buildConstant(100_000.0)}, {concurrency: 10_000}, {concurrency: 32, cost: 1025}} {
 		m := newModel(1, 40_000)
