@@ -6,22 +6,22 @@
 
 **Cause.** A command with an epoch was [not confirmed](command-without-epoch.md), because its client raises the epoch after a timeout. Nothing makes a put wait for that.
 
-**Fix.** `Proclaim`, and a `Complete` with operations, are confirmed as puts are.
+**Fix.** Every command is confirmed as a put is. At first only `Proclaim`, and a `Complete` with operations, were.
 
-**Cost.** Through a Unix socket they pay a put's two PINGs. The benchmarks send neither command, so that was not measured.
+**Cost.** Through a Unix socket they pay a put's two PINGs. The table below has the cost for locks.
 
-**Tests.** `TestCanceledProclaimWithEpochDoesNotFollowLaterWrite`, `TestCanceledCompletionWithEpochDoesNotFollowLaterWrite`. `TestOnlyCommandsWithoutEpochAreConfirmed` now expects the confirmation of every `Proclaim`.
+**Tests.** `TestCanceledProclaimWithEpochDoesNotFollowLaterWrite`, `TestCanceledCompletionWithEpochDoesNotFollowLaterWrite`. `TestCanceledReleaseWithEpochDoesNotFollowLaterWrite`. `TestCommandsAreConfirmedWithAndWithoutEpoch` now expects the confirmation of every command.
 
 ## The other commands with an epoch
 
-They create, move or delete their lease's own contenders, and can still follow a later write (`TestKnownIssueCanceledReleaseWithEpochFollowsLaterWrite`). [A patch](experiments/confirm-epoch-commands.patch) of one line confirms them too. These are three alternating runs of `queued-locks` for 3 s through both tiers, with one host and one replica, on four shared cores of a busy machine:
+They create, move or delete their lease's own contenders, and could follow a later write too. These are three alternating runs of `queued-locks` for 3 s through both tiers, with one host and one replica, on four shared cores of a busy machine:
 
-| Grants a second, median (range) | Without | With the patch |
+| Grants a second, median (range) | Unconfirmed | Confirmed |
 |---|---|---|
 | One lock, 10 waiters | 2,375 (2,253 to 2,849) | 1,853 (1,709 to 2,097) |
 | 100 locks, 2 waiters each | 21,892 (19,318 to 25,267) | 15,378 (15,338 to 18,656) |
 
-It is not applied, because it would also extend an open bug to all lock traffic: each confirmed call of a [slow worker](slow-client-write-order.md) delays the host's others by up to 3 s. The epoch already tells a client such a command's outcome, and the packages raise it.
+It was first left out, because it also extends an open bug to all lock traffic: each confirmed call of a [slow worker](slow-client-write-order.md) delays the host's others by up to 3 s. But that costs only time, and the manual of 0.5 promised the order.
 
 ## Intermediaries and late cancellations
 

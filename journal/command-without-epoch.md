@@ -10,4 +10,4 @@
 
 **Cost.** A command with an epoch pays one scan of its top-level fields, and one without pays the PINGs of a put. A client that sets an epoch and never raises it still has no order, which `docs/proxy.md` now says.
 
-**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite/no-epoch`. `TestOnlyCommandsWithoutEpochAreConfirmed` expected the rule by method. It now tries each field of each command, and takes the epoch's number from the schema.
+**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite/no-epoch`. `TestCommandsAreConfirmedWithAndWithoutEpoch` expected the rule by method. It now tries each field of each command, and takes the epoch's number from the schema.

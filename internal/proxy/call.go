@@ -80,8 +80,6 @@ type forwardedCall struct {
 	streamCount, tokenReplacementCount   int
 	isInChangeQueue, hasTriedStaleRead   bool
 	isWrite, isSerializable, isPointRead bool
-	// hasEpoch is the result of batchrpc.Command.HasEpoch.
-	hasEpoch bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
 }
@@ -140,7 +138,6 @@ func (c *forwardedCall) classifyRequest() error {
 		c.queued.Class = flow.ClassEssential
 	}
 	c.isWrite = c.method.kind.IsWrite()
-	c.hasEpoch = c.method.kind.GetCommand().HasEpoch(c.request)
 	if c.isWrite && len(c.request) > c.proxy.options.RequestLimits.GetRequestBytes() {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -148,7 +145,7 @@ func (c *forwardedCall) classifyRequest() error {
 }
 
 // needsConfirmation reports whether the call may be sent only while its client is known to wait. See callOrder.
-func (c *forwardedCall) needsConfirmation() bool { return !c.method.isRepeatable && !c.hasEpoch }
+func (c *forwardedCall) needsConfirmation() bool { return !c.method.isRepeatable }
 
 // admitCall starts the call, or queues it for credit. Nothing has been numbered or sent yet, so a refusal is definite.
 func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {

@@ -1,12 +1,8 @@
 package proxy
 
 import (
-	"path"
 	"testing"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"quorate/api/coordinationpb"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -22,13 +18,8 @@ func (r *confirmationRecorder) ConfirmClient(*rpc.FlushQueue, rpc.Flusher) bool 
 	return false
 }
 
-func TestOnlyCommandsWithoutEpochAreConfirmed(t *testing.T) {
-	methods := (&coordinationpb.AcquireRequest{}).ProtoReflect().Descriptor().ParentFile().Services().ByName("Coordination").Methods()
+func TestCommandsAreConfirmedWithAndWithoutEpoch(t *testing.T) {
 	for _, m := range listCoordinationMethods() {
-		var epochField protoreflect.FieldDescriptor
-		if description := methods.ByName(protoreflect.Name(path.Base(m.path))); description != nil {
-			epochField = description.Input().Fields().ByName("epoch")
-		}
 		// Each request has one integer field, which may be the epoch.
 		for fieldNumber := byte(1); fieldNumber <= 6; fieldNumber++ {
 			order := &callOrder{positions: []*position{{}}}
@@ -42,9 +33,7 @@ func TestOnlyCommandsWithoutEpochAreConfirmed(t *testing.T) {
 			if len(order.positions) != 2 {
 				t.Errorf("%s has passed an unconfirmed write", m.path)
 			}
-			hasEpoch := epochField != nil && byte(epochField.Number()) == fieldNumber &&
-				m.path != coordinationpb.Coordination_Proclaim_FullMethodName
-			if client.wasAsked == (hasEpoch || m.isRepeatable) {
+			if client.wasAsked == m.isRepeatable {
 				t.Errorf("%s with field %d has wasAsked %t", m.path, fieldNumber, client.wasAsked)
 			}
 		}

@@ -56,9 +56,7 @@
 // process had unanswered writes, the first reads and writes wait for one commit.
 //
 // A write takes its position among the proxy's calls, and is sent only if its client is then confirmed to be still
-// waiting. Later calls wait for that; renewals do not. A command of the Coordination service whose epoch is above 0 is
-// sent without confirmation, because its client raises the epoch after a timeout, which rejects a late copy.
-// Proclaim, and Complete with operations, are confirmed in any case, because they overwrite values.
+// waiting. Later calls wait for that; renewals do not.
 //
 //   - Unix socket. Confirmation: The client answers two PINGs without canceling the call. With HTTP/1.1, the connection
 //     is still open. Both orders hold: However long the write or its cancellation is delayed.

@@ -115,8 +115,7 @@ func TestCanceledCompletionWithEpochDoesNotFollowLaterWrite(t *testing.T) {
 }
 
 // See journal/command-with-epoch.md for this test and the next two.
-func TestKnownIssueCanceledReleaseWithEpochFollowsLaterWrite(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestCanceledReleaseWithEpochDoesNotFollowLaterWrite(t *testing.T) {
 	t.Parallel()
 	f := newLateWriteFixture(t, false)
 	holder := f.acquireWithEpoch()

@@ -8,7 +8,6 @@ import (
 
 	pb "quorate/api/coordinationpb"
 	"quorate/internal/state/command"
-	"quorate/internal/wire"
 	"quorate/internal/wire/bindingpb"
 	"quorate/internal/wire/lockcallpb"
 )
@@ -21,54 +20,25 @@ type Command struct {
 	// AddsData subjects the command to the database quota, and lets an overloaded process refuse it first.
 	// Any other command frees a lock or resolves an unknown outcome.
 	AddsData bool
-	// EpochField is the number of the request's field epoch. It is 0 without one, and for Proclaim, which overwrites a
-	// value as a put does.
-	EpochField byte
-	// OperationsField is the number of the request's field with writes of arbitrary keys, or 0.
-	OperationsField byte
-}
-
-const epochField, raisedEpochField, operationsField = 3, 2, 6
-
-// HasEpoch reports whether request is ordered by an epoch. Its client then raises the epoch after an unknown outcome,
-// and apply rejects a late copy. That excludes a request with operations, whose keys other writes can change before the
-// epoch is raised. c may be nil.
-func (c *Command) HasEpoch(request []byte) bool {
-	if c == nil || c.EpochField == 0 {
-		return false
-	}
-	hasEpoch := false
-	reader := wire.NewReader(request)
-	for reader.Next() {
-		switch reader.Tag {
-		case uint64(c.EpochField)<<3 | wire.VarintType:
-			hasEpoch = reader.Varint != 0
-		case uint64(c.OperationsField)<<3 | wire.BytesType:
-			return false
-		}
-	}
-	return hasEpoch && reader.GetError() == nil
 }
 
 // commands is indexed by command.Kind, which is also a command's Kind.
 // So that must be above KindNoOp and below KindLimit.
 var commands = [KindLimit]*Command{
-	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true, EpochField: epochField},
-	command.KindAcquireAll: {Method: pb.Coordination_AcquireAll_FullMethodName, AddsData: true, EpochField: epochField},
-	command.KindAcquireAny: {Method: pb.Coordination_AcquireAny_FullMethodName, AddsData: true, EpochField: epochField},
-	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName, EpochField: epochField},
+	command.KindAcquire:    {Method: pb.Coordination_Acquire_FullMethodName, AddsData: true},
+	command.KindAcquireAll: {Method: pb.Coordination_AcquireAll_FullMethodName, AddsData: true},
+	command.KindAcquireAny: {Method: pb.Coordination_AcquireAny_FullMethodName, AddsData: true},
+	command.KindRelease:    {Method: pb.Coordination_Release_FullMethodName},
 	command.KindProclaim:   {Method: pb.Coordination_Proclaim_FullMethodName, AddsData: true},
-	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName, EpochField: epochField},
+	command.KindTransfer:   {Method: pb.Coordination_Transfer_FullMethodName},
 	command.KindBreak:      {Method: pb.Coordination_Break_FullMethodName},
-	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName, EpochField: raisedEpochField},
+	command.KindRaiseEpoch: {Method: pb.Coordination_RaiseEpoch_FullMethodName},
 
-	command.KindSubmit: {Method: pb.Coordination_Submit_FullMethodName, AddsData: true},
-	command.KindClaim:  {Method: pb.Coordination_Claim_FullMethodName, AddsData: true, EpochField: epochField},
-	command.KindComplete: {
-		Method: pb.Coordination_Complete_FullMethodName, EpochField: epochField, OperationsField: operationsField,
-	},
-	command.KindArrive: {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
-	command.KindAdd:    {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
+	command.KindSubmit:   {Method: pb.Coordination_Submit_FullMethodName, AddsData: true},
+	command.KindClaim:    {Method: pb.Coordination_Claim_FullMethodName, AddsData: true},
+	command.KindComplete: {Method: pb.Coordination_Complete_FullMethodName},
+	command.KindArrive:   {Method: pb.Coordination_Arrive_FullMethodName, AddsData: true},
+	command.KindAdd:      {Method: pb.Coordination_Add_FullMethodName, AddsData: true},
 
 	command.KindJoinLockCall:  {Method: lockcallpb.LockCalls_Join_FullMethodName, AddsData: true},
 	command.KindUpdateBinding: {Method: bindingpb.Bindings_Update_FullMethodName},
