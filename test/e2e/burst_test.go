@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -87,6 +88,9 @@ func TestBurstOfLargeReadsIsAnswered(t *testing.T) {
 
 // The proxy takes seconds to receive the burst, as it would a lasting excess. See journal/slow-burst-refused.md.
 func TestSlowProxyAcceptsBurstOfLargePuts(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("the race detector alone slows the proxy of TestBurstOfLargePutsIsAccepted as much")
+	}
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit", "4GiB"}})
 	rackProxy := c.StartProxy()
