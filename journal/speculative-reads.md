@@ -110,4 +110,4 @@ With half of the replicas on 0.4, the proxy never speculated.
 A plain partition does not test the confirmation: a build without it passed, because the proxy leaves the leader within about 40 ms of the election.
 That build failed three of three runs once the proxy was paused during the election, but only one of five beside two other clusters on four cores.
 
-No test can show that the consensus stage publishes before it sends, because a simulated step is atomic.
+A simulated step is atomic, so it was long assumed that no test can show that the consensus stage publishes before it sends. `TestTermAndCommitIndexArePublishedBeforeMessagesLeave` does, by looking from inside the transport.

@@ -87,10 +87,8 @@ func (h *harness) waitForSpeculativeReads(timeout time.Duration) bool {
 // The leader's longer election timeout makes it answer reads after its successor has committed writes.
 // The rack proxy is paused during the election and hears no other replica afterwards, so
 // only the missing confirmations keep it from passing those answers on.
+// It runs alone, because the proxy does not reach the read rate of speculation beside other clusters.
 func TestDeposedLeaderAnswersSpeculativeReads(t *testing.T) {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 	h := startHarness(t, readIndexMode, scenarioOptions{pathDelay: 2 * time.Millisecond})
 	leader := h.shuffleReplicas(1)[0]
 	leader.Arguments = append(leader.Arguments, "--election-timeout", faultDuration.String())

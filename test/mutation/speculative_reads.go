@@ -44,6 +44,11 @@ var speculationMutations = []mutation{
 		speculationSeeds,
 	},
 	{
+		"speculative read's state is published after the messages", "internal/replica/consensus.go",
+		"c.publishSpeculation()\n\tc.publishMembership()\n\tc.sendMessages()", "c.publishMembership()\n\tc.sendMessages()\n\tc.publishSpeculation()",
+		suite{packagePath: "./internal/replica", testPattern: "PublishedBeforeMessagesLeave"},
+	},
+	{
 		"speculative read fails without a condition", "internal/service/executor/batch_stream.go",
 		"s.sendResponse(flushQueue, r, batchrpc.NewErrorResponse(err))",
 		"s.stream.Respond(flushQueue, r.id, batchrpc.NewErrorResponse(err))",
