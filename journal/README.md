@@ -276,6 +276,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [barrier-open-put](barrier-open-put.md) | Waiters missed a barrier that a put had opened |
 | [barrier-reset](barrier-reset.md) | A late arrival opened a barrier early after a reset |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [canceled-lock-call](canceled-lock-call.md) | A `Lock` call whose cancellation crossed its success kept the lock |
 | [commands-sent-twice](commands-sent-twice.md) | Which commands can be sent twice |
 | [completion-proof](completion-proof.md) | A successor's completion was taken for a lost one |
 | [completion-revision](completion-revision.md) | Complete returned the revision of the next claim |
@@ -291,6 +292,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
+| [lock-call-of-killed-process](lock-call-of-killed-process.md) | A failed `Lock` call kept a lock that was granted while its server was down |
 | [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |
@@ -304,6 +306,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [many-waiters-at-shutdown](many-waiters-at-shutdown.md) | A shutdown left the keys of thousands of waiters |
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
 | [moved-holder-listing](moved-holder-listing.md) | `quorate locks` named a waiter as the holder before `upgrade finalize` |
+| [mutex-any-deadlock](mutex-any-deadlock.md) | etcd's `Mutex` and an `AcquireAny` call for one name waited for each other |
 | [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
 | [observe-after-compaction](observe-after-compaction.md) | `Observe` failed at a failover after a compaction |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |

@@ -21,4 +21,4 @@
 A client that is alone stores and drops its set with each lock, which takes 2.3 ms for 8,000 names (`BenchmarkSetOfOneClient`). Keeping unused sets would need a replicated expiry.
 
 **A limit of the layout.** A waiter's key is under the lowest name, so that permissions for the names cover it. etcd's `concurrency.Mutex` on that name waits for every older key there,
-and the waiter needs an empty queue. So the mutex waits until the waiter has had another name, and with a set of one name they wait for each other.
+and the waiter needs an empty queue. So the mutex waits until the waiter has had another name, and with a set of one name they wait for each other, which [release 0.6 ends](mutex-any-deadlock.md).

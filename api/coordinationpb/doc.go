@@ -85,7 +85,8 @@
 // AcquireAny waits for one of a set of names, as a contender of `<lowest name>/any-<hex>`. A name that has no contender
 // and no try-lock goes to the oldest waiter of all its sets, so Acquire has priority. The grant creates NAME/<lease>
 // and sets the waiter's value to NAME, in one revision, which is the token. The two are then a group. Wait returns the
-// new contender as `holder`. A waiter is deleted instead if that key exists as data, or its lease is unrenewable. While
+// new contender as `holder`. A waiter is deleted instead if that key exists as data, or its lease is unrenewable. So is
+// one whose only name goes to a later concurrency.Mutex, which would wait for it: call again, or use Acquire. While
 // older waiters have yet to take the free names, only_if_free fails with etcd's "too many requests": repeat it.
 //
 // The cluster stores a set once, while it has a waiter or a holder. For a large set, send set_id, and the names after

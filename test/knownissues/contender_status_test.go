@@ -24,3 +24,7 @@ func TestKnownIssueKeyNamedAfterItsLeaseBlocksLockOfItsParent(t *testing.T) {
 		t.Errorf("the only request for the lock has the state %v, expected a grant", state)
 	}
 }
+
+func grantLease(t *testing.T, client *clientv3.Client) int64 {
+	return int64(testutil.RequireResult(client.Grant(t.Context(), 600))(t).ID)
+}

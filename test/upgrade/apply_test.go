@@ -33,6 +33,7 @@ var version6Scenarios = []applyScenario{
 	{"reserve of the quota", (*logRecorder).applyReserveScenario},
 	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
 	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},
+	{"waiters of one name before a mutex", (*logRecorder).applyDeadlockedWaiterScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

@@ -258,6 +258,25 @@ func (m *Machine) findDueAnyWaiter(waiter *coord.Contender) *coord.Contender {
 	return waiter
 }
 
+// findDeadlockedWaiter returns a waiter of the set that has only name, if that name is free but for a later key of
+// etcd's Mutex. The Mutex waits for every older key under NAME/, and the waiter for an empty queue. No grant can end
+// that, because its token would exceed that of the Mutex, which holds next (journal/mutex-any-deadlock.md).
+func (m *Machine) findDeadlockedWaiter(name []byte) *coord.Contender {
+	if m.GetVersion() < VersionTenures {
+		return nil
+	}
+	for _, entry := range m.locks.NameSets.ListByName(name) {
+		if len(entry.Set.Names) > 1 {
+			continue
+		}
+		first, waiter := m.findFirstContender(name), m.findSetWaiter(entry.Set)
+		if first != nil && waiter != nil && first.Form == coord.FormClientKey && waiter.Token < first.Token {
+			return waiter
+		}
+	}
+	return nil
+}
+
 // grantAnyWaiter gives waiter a free name, which must exist, or deletes it if it cannot have that name's key.
 // Like any grant, it ignores quotas and the lease's key limit.
 func (m *Machine) grantAnyWaiter(waiter *coord.Contender) Cost {

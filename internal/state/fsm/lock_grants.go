@@ -84,8 +84,12 @@ func (m *Machine) grantWithin(maxCost Cost) (cost Cost) {
 			maxCost = 0
 		}
 		cost += m.advanceQueue(name, maxCost-cost)
+		deadlocked := m.findDeadlockedWaiter(name)
 		switch waiter := m.findDueWaiter(name); {
-		case waiter == nil:
+		case waiter == nil && deadlocked == nil:
+		case cost < maxCost && waiter == nil:
+			cost += m.deleteContender(deadlocked)
+			m.touchName(name)
 		case cost < maxCost:
 			cost += m.grantWaiter(waiter)
 			if waiter.Set != nil || !waiter.Share.IsExclusive() {

@@ -68,7 +68,17 @@ func (r *groupReference) isDue(contender *referenceContender) bool {
 	return !slices.ContainsFunc(r.listGroup(contender), func(c *referenceContender) bool { return !r.isFitting(c) })
 }
 
+// isDeadlocked reports whether waiter waits for one name, whose first contender is a later key of a client.
+func (r *groupReference) isDeadlocked(waiter *referenceContender) bool {
+	if len(waiter.setNames) != 1 || waiter.state != kv.ContenderWaiting {
+		return false
+	}
+	queue := r.listQueue(waiter.setNames[0])
+	return len(queue) > 0 && queue[0].state == 0 && slices.Index(r.contenders, waiter) < slices.Index(r.contenders, queue[0])
+}
+
 func (r *groupReference) grantWaiters() {
+	r.deleteContenders(r.isDeadlocked)
 	for _, contender := range r.contenders {
 		if contender.state == kv.ContenderWaiting && contender.setNames == nil && r.isDue(contender) {
 			contender.state = kv.ContenderGranted

@@ -1,0 +1,228 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"quorate/api/coordinationpb"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// grantTimeout bounds the wait for a lock that nobody should hold. It is far below the TTL of grantLongLease.
+const grantTimeout = 10 * time.Second
+
+func grantLongLease(t *testing.T, client *clientv3.Client) int64 {
+	return int64(testutil.RequireResult(client.Grant(t.Context(), 600))(t).ID)
+}
+
+// callLock requests the lock "job" from etcd's Lock service.
+func callLock(ctx context.Context, client *clientv3.Client, leaseID int64) error {
+	request := &v3lockpb.LockRequest{Name: []byte("job"), Lease: leaseID}
+	_, err := v3lockpb.NewLockClient(client.ActiveConnection()).Lock(ctx, request)
+	return err
+}
+
+// startWaitingCall queues a Lock call of waiter behind a new holder, whose lease it returns.
+func startWaitingCall(
+	ctx context.Context, t *testing.T, holder, waiter *clientv3.Client,
+) (holderLeaseID clientv3.LeaseID, result <-chan error) {
+	holderLeaseID = clientv3.LeaseID(grantLongLease(t, holder))
+	testutil.RequireNoError(t, callLock(ctx, holder, int64(holderLeaseID)))
+	waiterLeaseID, results := grantLongLease(t, waiter), make(chan error, 1)
+	go func() { results <- callLock(ctx, waiter, waiterLeaseID) }()
+	cluster.WaitForKeyCount(t, holder, "job/", 2)
+	return holderLeaseID, results
+}
+
+func requireFreeLock(t *testing.T, client *clientv3.Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), grantTimeout)
+	defer cancel()
+	if err := callLock(ctx, client, grantLongLease(t, client)); err != nil {
+		t.Errorf("a new Lock call returned %v, expected the lock, whose only other call has failed", err)
+	}
+}
+
+// The cancellation and the response cross on the network.
+func TestCanceledLockCallLeavesLock(t *testing.T) {
+	t.Parallel()
+	const responseDelay = 3 * time.Second
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	relay := &cluster.Backend{Address: c.Replicas[0].ClientAddress}
+	direct, delayed := c.NewClient(), c.NewClient(cluster.StartBalancer(t, relay))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	holderLeaseID, result := startWaitingCall(ctx, t, direct, delayed)
+	relay.ResponseDelay.Store(int64(responseDelay))
+	testutil.RequireResult(direct.Revoke(ctx, holderLeaseID))(t)
+	time.Sleep(responseDelay / 3)
+	cancel()
+	if <-result == nil {
+		t.Skip("the response arrived before the cancellation")
+	}
+	requireFreeLock(t, direct)
+}
+
+func TestCancellationsAmidGrantsLeaveExactlyKeysOfSuccessfulCalls(t *testing.T) {
+	t.Parallel()
+	const lockCount = 500
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	holderLeaseID, waiterLeaseID := grantLongLease(t, client), grantLongLease(t, client)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var calls sync.WaitGroup
+	var grantCount atomic.Int64
+	grantedKeys := make([]string, lockCount)
+	for index := range lockCount {
+		name := fmt.Append(nil, "jobs/", index)
+		testutil.RequireResult(locks.Lock(ctx, &v3lockpb.LockRequest{Name: name, Lease: holderLeaseID}))(t)
+		calls.Go(func() {
+			response, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: name, Lease: waiterLeaseID})
+			grantedKeys[index] = string(response.GetKey())
+			if err == nil && grantCount.Add(1) == lockCount/4 {
+				cancel()
+			}
+		})
+	}
+	cluster.WaitForKeyCount(t, client, "jobs/", 2*lockCount)
+	testutil.RequireResult(client.Revoke(t.Context(), clientv3.LeaseID(holderLeaseID)))(t)
+	calls.Wait()
+	cluster.WaitUntil(t, "only the keys of successful calls exist", func() error {
+		remaining := testutil.RequireResult(client.Get(t.Context(), "jobs/", clientv3.WithPrefix()))(t)
+		for _, stored := range remaining.Kvs {
+			if !slices.Contains(grantedKeys, string(stored.Key)) {
+				return fmt.Errorf("the key %s of a failed call exists", stored.Key)
+			}
+		}
+		if remaining.Count != grantCount.Load() {
+			t.Fatalf("%d keys exist, expected those of %d successful calls", remaining.Count, grantCount.Load())
+		}
+		return nil
+	})
+}
+
+// The lock is granted while the replica is down.
+func TestLockCallOfKilledReplicaLeavesLock(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
+	leader := c.WaitForLeader()
+	follower, client := c.ListReplicasExcept(leader)[0], leader.NewClient()
+	holderLeaseID, result := startWaitingCall(t.Context(), t, client, follower.NewClient())
+	follower.Kill()
+	if <-result == nil {
+		t.Fatal("the Lock call succeeded beside a holder")
+	}
+	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
+	follower.Start()
+	follower.WaitUntilReady()
+	requireFreeLock(t, client)
+}
+
+func TestLockCallOfKilledProxyLeavesLock(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy, client := c.StartProxy(), c.NewClient()
+	holderLeaseID, result := startWaitingCall(t.Context(), t, client, proxy.NewClient())
+	proxy.Kill()
+	if <-result == nil {
+		t.Fatal("the Lock call succeeded beside a holder")
+	}
+	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
+	proxy.Start()
+	requireFreeLock(t, client)
+}
+
+// The deletion of the waiter's key shows that the restarted replica has dropped the calls of its predecessor.
+func TestAnsweredLockCallOfKilledReplicaKeepsLock(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	replica, client := c.Replicas[0], c.NewClient()
+	holderLeaseID, result := startWaitingCall(t.Context(), t, client, client)
+	replica.Kill()
+	if <-result == nil {
+		t.Fatal("the Lock call succeeded beside a holder")
+	}
+	replica.Start()
+	replica.WaitUntilReady()
+	cluster.WaitForKeyCount(t, client, "job/", 1)
+	holder := testutil.RequireResult(client.Get(t.Context(), "job/", clientv3.WithPrefix()))(t).Kvs[0]
+	if holder.Lease != int64(holderLeaseID) {
+		t.Errorf("the holder has lease %x, expected %x", holder.Lease, holderLeaseID)
+	}
+}
+
+// The server cannot tell this schedule from one in which the client reads the response before its connection ends.
+func TestKnownIssueLockCallOnLostConnectionKeepsLock(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const responseDelay = 3 * time.Second
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	relay := &cluster.Backend{Address: c.Replicas[0].ClientAddress}
+	direct, delayed := c.NewClient(), c.NewClient(cluster.StartBalancer(t, relay))
+	holderLeaseID, result := startWaitingCall(t.Context(), t, direct, delayed)
+	relay.ResponseDelay.Store(int64(responseDelay))
+	testutil.RequireResult(direct.Revoke(t.Context(), holderLeaseID))(t)
+	time.Sleep(responseDelay / 3)
+	testutil.RequireNoError(t, delayed.ActiveConnection().Close())
+	if <-result == nil {
+		t.Skip("the response arrived before the connection ended")
+	}
+	requireFreeLock(t, direct)
+}
+
+// A reboot ends the record of the calls that the replica has not answered.
+func TestKnownIssueLockCallOfRebootedReplicaKeepsLock(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
+	leader := c.WaitForLeader()
+	follower, client := c.ListReplicasExcept(leader)[0], leader.NewClient()
+	holderLeaseID, result := startWaitingCall(t.Context(), t, client, follower.NewClient())
+	follower.Kill()
+	if <-result == nil {
+		t.Fatal("the Lock call succeeded beside a holder")
+	}
+	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
+	follower.RemoveWitness()
+	follower.Start()
+	follower.WaitUntilReady()
+	requireFreeLock(t, client)
+}
+
+// The Mutex waits for the set's older key, and the set waits until the name has no key. So the set's waiter is deleted.
+func TestMutexDoesNotDeadlockWithWaiterOfAcquireAny(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	coordination := coordinationpb.NewCoordinationClient(client.ActiveConnection())
+	holderLeaseID := grantLongLease(t, client)
+	testutil.RequireNoError(t, callLock(t.Context(), client, holderLeaseID))
+	request := &coordinationpb.AcquireAnyRequest{Names: [][]byte{[]byte("job")}, Lease: grantLongLease(t, client)}
+	waiter := testutil.RequireResult(coordination.AcquireAny(t.Context(), request))(t).Contender
+	session := testutil.RequireResult(concurrency.NewSession(client))(t)
+	defer session.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), grantTimeout)
+	defer cancel()
+	mutex, mutexResult := concurrency.NewMutex(session, "job"), make(chan error, 1)
+	go func() { mutexResult <- mutex.Lock(ctx) }()
+	cluster.WaitForKeyCount(t, client, "job/", 3)
+	testutil.RequireResult(client.Revoke(ctx, clientv3.LeaseID(holderLeaseID)))(t)
+	testutil.RequireNoError(t, <-mutexResult)
+	_, err := coordination.Wait(ctx, &coordinationpb.WaitRequest{Key: waiter.Key, Token: waiter.Token})
+	if coordinationpb.GetFailure(err).GetReason() != coordinationpb.Failure_REASON_CONTENDER_LOST {
+		t.Fatalf("Wait returned %v, expected REASON_CONTENDER_LOST", err)
+	}
+	waiter = testutil.RequireResult(coordination.AcquireAny(ctx, request))(t).Contender
+	testutil.RequireNoError(t, mutex.Unlock(ctx))
+	testutil.RequireResult(coordination.Wait(ctx, &coordinationpb.WaitRequest{Key: waiter.Key, Token: waiter.Token}))(t)
+}
