@@ -14,6 +14,7 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/locks"
 	"quorate/internal/bench/report"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -308,5 +309,31 @@ func TestEachPrimitiveCheckFailsOnItsFault(t *testing.T) {
 			options.Duration = 200 * time.Millisecond
 			requireViolation(t, options, testCase.workload, testCase.expected, testCase.description)
 		})
+	}
+}
+
+func TestCompactedSubmissionIsNoOrphanedJob(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	writer := c.NewClient()
+	var revision int64
+	for range 3 {
+		revision = testutil.RequireResult(writer.Put(t.Context(), "other", ""))(t).Header.Revision
+	}
+	testutil.RequireResult(writer.Compact(t.Context(), revision))(t)
+	var firstID []byte
+	fault := tamperRequests(func(request *coordinationpb.SubmitRequest) {
+		if firstID == nil {
+			firstID = request.Items[0].Id
+		}
+		if bytes.Equal(request.Items[0].Id, firstID) {
+			request.SinceRevision = 1
+		}
+	})
+	options := newLockOptions(locks.LeanClient, fault.startProxy(t, c.Replicas[0].ClientAddress))
+	workload := newSmallQueue(locks.LeanClient, 0, 200)
+	result := testutil.RequireResult(driver.RunWorkload(t.Context(), "test", options, workload))(t)
+	if result.GetViolationCount() > 0 {
+		t.Errorf("expected no violation:\n%s", result.FormatSummary())
 	}
 }

@@ -2,7 +2,10 @@ package locks
 
 import (
 	"bytes"
+	"errors"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/api/coordinationpb"
 	"quorate/internal/bench/codec"
@@ -11,7 +14,7 @@ import (
 	"quorate/internal/service/lock/layout"
 )
 
-// submitItems repeats the same request until it succeeds, which its since_revision makes safe.
+// submitItems repeats the same request, which its since_revision makes safe, until it succeeds or that is compacted.
 func (l *leanClient) submitItems(queueName string, shard *driver.Shard, values [][]byte, finish func([][]byte, error)) {
 	request := codec.AppendSubmit(nil, queueName, shard.Run.ObservedRevision.Load())
 	ids := make([][]byte, len(values))
@@ -21,18 +24,32 @@ func (l *leanClient) submitItems(queueName string, shard *driver.Shard, values [
 	}
 	firstSendTime := shard.Now
 	minRevision := shard.Run.ObservedRevision.Load()
-	isClosed := func() bool { return l.isClosed }
-	l.link.SendUntilSuccess(driver.Submit, request, isClosed, func(message []byte, sendTime time.Duration) {
-		response := &shard.Response
-		// The duplicates of a repeated request can be its own items.
-		if shard.CheckDecoding(response.DecodeSubmit(message)) && sendTime == firstSendTime {
-			shard.CheckWriteRevision(response.Revision, minRevision)
-			if response.Count > 0 {
-				shard.ReportViolation(report.WrongValue, "%d new items were rejected as duplicates", response.Count)
-			}
+	var sendRequest driver.TimerFunc
+	sendRequest = func(time.Duration) {
+		if l.isClosed {
+			return
 		}
-		finish(ids, nil)
-	})
+		sendTime := shard.Now
+		l.link.Send(&driver.Call{Request: request}, driver.Submit, driver.CompleterFunc(func(message []byte, err error) {
+			switch response := &shard.Response; {
+			case l.isClosed:
+			case errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted):
+				finish(nil, err)
+			case err != nil:
+				shard.ScheduleRetry(sendRequest)
+			default:
+				// The duplicates of a repeated request can be its own items.
+				if shard.CheckDecoding(response.DecodeSubmit(message)) && sendTime == firstSendTime {
+					shard.CheckWriteRevision(response.Revision, minRevision)
+					if response.Count > 0 {
+						shard.ReportViolation(report.WrongValue, "%d new items were rejected as duplicates", response.Count)
+					}
+				}
+				finish(ids, nil)
+			}
+		}))
+	}
+	sendRequest(0)
 }
 
 // leanWorker makes the calls of one client.Queue.Work: Claim, one watch of its key from its first wait on,
