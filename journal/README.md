@@ -359,6 +359,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [merged-list-paused-worker](merged-list-paused-worker.md) | One paused worker delayed another's list by 14 s |
 | [shared-evaluation-turn](shared-evaluation-turn.md) | One client's queued reads delayed others' identical lists |
 | [relisting](relisting.md) | Caches that listed again together never finished |
+| [lost-write-responses](lost-write-responses.md) | A failover lost the responses of large transactions and of slow fetches |
+| [compacted-bench-submission](compacted-bench-submission.md) | The generator reported an item that it had never added as orphaned |
 | [ping-rounds](ping-rounds.md) | Distant TCP clients delayed other writers |
 | [proxy-after-restore-and-replacements](proxy-after-restore-and-replacements.md) | Proxies refused a restored cluster for good |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |

@@ -42,7 +42,6 @@ The table has the longest gap of any client in ms, for three freezes on a 32-cor
 
 - With everything on four cores of a busy machine, Go's puts had gaps of 228, 309 and **581** ms, without a failure. The likely cause of the last is an earlier late probe, after which a search waits 500 ms.
 - Go's renewals have their own connection, and try another after a tenth of the TTL. A lock has half of the TTL in reserve, so that was not changed.
-- Python's `proclaim_value` is still not repeated.
 
 ## Cost
 

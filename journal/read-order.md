@@ -68,7 +68,7 @@ All seven seeds have bursts of reads, four with 3% loss and three with 50 ms of 
 One attempt was not kept: reads that are predicted to be large try the batch while calls wait for a slot. All seven seeds failed exactly as before.
 They are in `TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`. Its former seeds, 4100451 and 4100854, pass with the new schedules, although nothing addressed their cause.
 
-Seed 1723 fails for another reason (`TestKnownIssueSaturatedRackProxiesLoseLargeWriteResponse`). The fetch of a put's response failed with a saturated rack proxy, and by then later outcomes had displaced that of the put.
+Seed 1723 fails for another reason ([fixed since](lost-write-responses.md)). The fetch of a put's response failed with a saturated rack proxy, and by then later outcomes had displaced that of the put.
 The error says that the put was applied. The limit is documented, but the checker [no longer allows for it](proxy-simulation.md#the-remaining-late-calls). No seed of 0.4's 3,000 shows it.
 Seed 1723 later passed without a fix. The test is now a scenario: one of two rack proxies is saturated while a host sends 2,000 puts a second, most with large values. Seeds 2 and 15 of 16 show it.
 

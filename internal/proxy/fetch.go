@@ -10,6 +10,7 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 // fetchMethod continues a write that has been applied, so no error of it may look like a refusal.
@@ -70,7 +71,14 @@ func (c *forwardedCall) canReplaceTicket(err error) bool {
 type ticketRequest forwardedCall
 
 func (r *ticketRequest) sendRequest(flushQueue *rpc.FlushQueue) {
-	r.proxy.writes.channel.Send(flushQueue, r)
+	fetch := r.stream.(*separateCall)
+	if fetch.spareTicket == nil {
+		r.proxy.writes.channel.Send(flushQueue, r)
+		return
+	}
+	r.request = fetch.spareTicket
+	fetch.spareTicket = nil
+	flushQueue.Defer(rpc.FlusherFunc(fetch.startAttempt))
 }
 
 func (r *ticketRequest) GetRequest() batchrpc.Request {
@@ -86,5 +94,54 @@ func (r *ticketRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *bat
 		flushQueue.RunAfter(retryDelay, r.sendRequest)
 	default:
 		c.failCall(flushQueue, response.GetError())
+	}
+}
+
+// spareTicketRequest is a ticketRequest for a fetch on a link that the proxy leaves. That upstream may only be slow,
+// and has the last copy of the response if the cluster has dropped the outcome. So the fetch continues meanwhile.
+type spareTicketRequest struct {
+	proxy  *Proxy
+	fetch  *upstreamResponse
+	caller batchrpc.Caller
+	number wire.WriteNumber
+}
+
+// requestSpareTicket returns false unless r is the unanswered fetch of a numbered write.
+func (r *upstreamResponse) requestSpareTicket(flushQueue *rpc.FlushQueue) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c := r.owner
+	if c == nil || r.isClosed || c.retainedOutcome == nil {
+		return false
+	}
+	if !r.hasSpareTicketRequest {
+		r.hasSpareTicketRequest = true
+		request := &spareTicketRequest{proxy: c.proxy, fetch: r, caller: c.caller, number: c.retainedOutcome.Number}
+		flushQueue.Defer(rpc.FlusherFunc(request.sendRequest))
+	}
+	return true
+}
+
+func (r *spareTicketRequest) sendRequest(flushQueue *rpc.FlushQueue) {
+	r.proxy.writes.channel.Send(flushQueue, r)
+}
+
+func (r *spareTicketRequest) GetRequest() batchrpc.Request {
+	return batchrpc.Request{Kind: batchrpc.KindNoOp, Caller: &r.caller, Number: r.number}
+}
+
+func (r *spareTicketRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
+	fetch := r.fetch
+	fetch.mutex.Lock()
+	defer fetch.mutex.Unlock()
+	switch {
+	case fetch.owner == nil || fetch.isClosed || response.Form == batchrpc.FormError:
+	case response.Form == batchrpc.FormRetry && r.proxy.isAvailable():
+		flushQueue.RunAfter(retryDelay, r.sendRequest)
+	case response.Form == batchrpc.FormSeparate:
+		fetch.owner.spareTicket = bytes.Clone(response.Body)
+		fetch.stream.Cancel(flushQueue)
+	default:
+		fetch.stream.Cancel(flushQueue)
 	}
 }

@@ -35,6 +35,8 @@ type separateCall struct {
 	attemptTime      time.Duration
 	// changeMethod is the call's own method while changeProbeMethod replaces it.
 	changeMethod *method
+	// spareTicket replaces the ticket of a fetch that a spareTicketRequest has canceled.
+	spareTicket []byte
 	// listKey is set while identical lists wait for this one in the listMerger. mergedCalls receive its response.
 	listKey         string
 	mergedCalls     []*separateCall

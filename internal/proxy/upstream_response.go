@@ -45,6 +45,8 @@ type upstreamResponse struct {
 	firstChunk [1]reactor.ByteQueue
 	isClosed   bool
 	err        error
+	// hasSpareTicketRequest is set by requestSpareTicket.
+	hasSpareTicketRequest bool
 }
 
 // openResponse takes over the caller's reference to l. owner is c or nil.
@@ -67,7 +69,9 @@ func (c *separateCall) openResponse(flushQueue *rpc.FlushQueue, l *link, method 
 
 // leaveLink cancels the call if another upstream can complete it.
 func (r *upstreamResponse) leaveLink(flushQueue *rpc.FlushQueue) {
-	r.cancelUnlessAdvancing(flushQueue, -1)
+	if !r.requestSpareTicket(flushQueue) {
+		r.cancelUnlessAdvancing(flushQueue, -1)
+	}
 }
 
 func (r *upstreamResponse) cancelUnlessAdvancing(flushQueue *rpc.FlushQueue, previousMissingBytes int) {

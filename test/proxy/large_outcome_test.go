@@ -14,9 +14,8 @@ import (
 	"quorate/test/cluster"
 )
 
-// A proxy repeats a write under its number after a failover. The stored outcome may have session.MaxOutcomeBytes.
-func TestKnownIssueRepeatedLargeTransactionLosesResponse(t *testing.T) {
-	testutil.ExpectFailure(t)
+// A proxy repeats a write under its number after a failover.
+func TestRepeatedLargeTransactionReturnsResponse(t *testing.T) {
 	t.Parallel()
 	const putCount = 2000
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{fmt.Sprint("--max-txn-ops=", putCount)}})

@@ -40,28 +40,3 @@ func TestKnownIssueBurstOfLargeReadsWaitsForSlotsOnLossyPath(t *testing.T) {
 		w.advanceTime(10 * time.Second)
 	}
 }
-
-// The fetch of a put's response fails with its saturated rack proxy, and by then the session has dropped the outcome.
-func TestKnownIssueSaturatedRackProxiesLoseLargeWriteResponse(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	// About one in five of the seeds with rack proxies shows it.
-	for seed := range uint64(16) {
-		w := newWorld(t, seed)
-		if len(w.racks) == 0 {
-			continue
-		}
-		for _, k := range w.listWorkers() {
-			k.meanInterval = 60 * time.Millisecond
-			if k.host == w.hosts[0] {
-				k.meanInterval = time.Millisecond
-			}
-			k.largeValuePercent = 90
-			k.runCalls()
-		}
-		w.advanceTime(time.Second)
-		w.latencyExcuseTime = w.now + 5*time.Second
-		w.racks[0].timePerKilobyte = 2 * time.Millisecond
-		w.advanceTime(4 * time.Second)
-	}
-}

@@ -149,6 +149,7 @@ func New() *Machine { return NewWithStore(mvcc.New()) }
 // NewWithStore is New with the given empty store.
 func NewWithStore(store *mvcc.Store) *Machine {
 	machine := &Machine{store: store, sessions: session.NewTable(), locks: coord.NewTable()}
+	machine.sessions.ShouldPreserve = machine.shouldPreserveOutcome
 	machine.movedContenders = map[mvcc.KeyID]struct{}{}
 	machine.lockCalls = lockcall.NewTable()
 	machine.queues = workqueue.NewTable()

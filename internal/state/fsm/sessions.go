@@ -91,20 +91,35 @@ const deferredOutcomeMarker = 0xff
 //	0 | revision (varint) | response
 //	deferredOutcomeMarker | revision (varint) | the encoding of DeferredResponse.appendDescription
 func (m *Machine) appendOutcome(buffer []byte, result *Result) []byte {
+	// A partial response alone can have MaxOutcomeBytes.
+	maxResponseBytes, maxBytes := session.MaxOutcomeBytes, 4*session.MaxOutcomeBytes
+	if m.GetVersion() >= VersionTenures {
+		maxResponseBytes = session.MaxRaisedOutcomeBytes
+		maxBytes = session.MaxRaisedOutcomeBytes
+	}
 	switch {
 	case result.Err != nil:
 		return wire.AppendStatus(buffer, result.Err)
-	case result.Deferred == nil && len(result.Response) <= session.MaxOutcomeBytes:
+	case result.Deferred == nil && len(result.Response) <= maxResponseBytes:
 		return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
 	case result.Deferred != nil && result.Deferred.isStorable(m.GetVersion()):
-		// A partial response alone can have MaxOutcomeBytes.
-		const maxBytes = 4 * session.MaxOutcomeBytes
 		buffer = binary.AppendUvarint(append(buffer, deferredOutcomeMarker), uint64(result.Revision))
 		if buffer = result.Deferred.appendDescription(buffer, maxBytes); len(buffer) <= maxBytes {
 			return buffer
 		}
 	}
 	return wire.AppendStatus(buffer[:0], outcome.ErrResponseLost)
+}
+
+// shouldPreserveOutcome selects the descriptions of deferred responses. Their proxy needs them until its fetch has
+// succeeded, which can be long after it has received the responses of later writes.
+func (m *Machine) shouldPreserveOutcome(encoded []byte) bool {
+	if encoded[0] == ownedOutcomeMarker || encoded[0] == attributedOutcomeMarker {
+		scanner := wire.Scanner{Remaining: encoded[1:]}
+		scanner.ReadBytes()
+		encoded = scanner.Remaining
+	}
+	return m.GetVersion() >= VersionTenures && len(encoded) > 0 && encoded[0] == deferredOutcomeMarker
 }
 
 func (m *Machine) decodeOutcome(encoded []byte) Result {

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// MaxOutcomeBytes limits the outcome of one write.
+	// MaxOutcomeBytes is the size above which a stored value is described by its key instead of being part of an outcome.
+	// Before cluster version 6, it limits the outcome of one write.
 	MaxOutcomeBytes = 8 << 10
+	// MaxRaisedOutcomeBytes is the later limit. It holds the responses of wire.MaxRaisedTxnOperations writes.
+	MaxRaisedOutcomeBytes = 256 << 10
 	// A session's buffer grows while it, its user and the table are below their limits, and always up to
 	// guaranteedSessionBytes. A buffer that cannot grow drops its oldest outcomes.
 	guaranteedSessionBytes = 512
@@ -22,11 +25,14 @@ const (
 	shrinkDivisor = 8
 	// Below that, a buffer of up to maxKeptSessionBytes does not shrink, because the next burst would grow it again.
 	maxKeptSessionBytes = 32 << 10
+	// A full buffer keeps 1/preservedDivisor of its size for the old outcomes that Table.ShouldPreserve selects.
+	preservedDivisor = 8
+	offsetBytes      = 4
 )
 
 // outcomeLog holds the outcomes of a session's last sequences.
 type outcomeLog struct {
-	// data holds length-prefixed outcomes.
+	// data holds length-prefixed outcomes. An empty one was dropped.
 	data []byte
 	// offsets[firstIndex:] locates the retained ones, oldest first.
 	offsets    []uint32
@@ -63,9 +69,13 @@ func (l *outcomeLog) isOversized(usedBytes int) bool {
 
 // reserveBytes makes room at the end of data. If it returns false, no outcome is left. It leaves
 // data at most half full, so that moving outcomes costs a constant per byte.
-func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int, isNearLimit bool) bool {
+func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int, isNearLimit bool, shouldPreserve func([]byte) bool) bool {
+	oldestIndex := l.firstIndex
 	for l.getCount() > 0 && len(l.getRetainedData())+requiredBytes > maxBytes/2 {
 		l.firstIndex++
+	}
+	if shouldPreserve != nil && requiredBytes <= maxBytes/2 {
+		l.preserveOutcomes(oldestIndex, maxBytes/preservedDivisor, shouldPreserve)
 	}
 	retained, data, offsets := l.getRetainedData(), l.data[:0], l.offsets[:0]
 	usedBytes := len(retained) + requiredBytes
@@ -80,6 +90,32 @@ func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int, isNearLimit bool)
 	return usedBytes <= cap(data)
 }
 
+// preserveOutcomes takes back the selected outcomes from oldestIndex to firstIndex, the newest first, up to maxBytes.
+// Those between them become empty.
+func (l *outcomeLog) preserveOutcomes(oldestIndex, maxBytes int, shouldPreserve func([]byte) bool) {
+	position := len(l.data) - len(l.getRetainedData())
+	for index := l.firstIndex - 1; index >= oldestIndex; index-- {
+		encoded := l.data[l.offsets[index]:]
+		outcome, encodedBytes := protowire.ConsumeBytes(encoded)
+		isPreserved := len(outcome) > 0 && shouldPreserve(outcome)
+		if !isPreserved {
+			encoded = []byte{0}
+			encodedBytes = 1
+		}
+		maxBytes -= encodedBytes + offsetBytes
+		if maxBytes < 0 {
+			return
+		}
+		// No outcome grows, so position never passes the offset of one that is unread.
+		position -= encodedBytes
+		copy(l.data[position:], encoded[:encodedBytes])
+		l.offsets[index] = uint32(position)
+		if isPreserved {
+			l.firstIndex = index
+		}
+	}
+}
+
 // RecordOutcome stores the outcome of the next sequence of s, which number names, and advances that sequence.
 func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byte, logTime time.Duration) {
 	log := &s.outcomes
@@ -92,7 +128,7 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 		if s.account.outcomeBytes >= maxUserBytes || t.outcomeBytes >= maxTableBytes {
 			maxBytes = max(previousBytes, guaranteedSessionBytes)
 		}
-		hasRoom = log.reserveBytes(requiredBytes, maxBytes, isNearLimit)
+		hasRoom = log.reserveBytes(requiredBytes, maxBytes, isNearLimit, t.ShouldPreserve)
 		t.chargeOutcomes(s, cap(log.data)-previousBytes)
 	}
 	if hasRoom {
@@ -117,5 +153,8 @@ func (s *Session) FindOutcome(sequence uint64) []byte {
 		return nil
 	}
 	outcome, _ := protowire.ConsumeBytes(log.data[log.offsets[len(log.offsets)-int(distance)]:])
+	if len(outcome) == 0 {
+		return nil
+	}
 	return outcome
 }

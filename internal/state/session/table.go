@@ -54,6 +54,9 @@ type Session struct {
 
 // Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.
 type Table struct {
+	// ShouldPreserve may be nil. It selects the outcomes that a full buffer keeps longer than later ones.
+	ShouldPreserve func(outcome []byte) bool
+
 	// mutex guards the changes of sessions and indexesByID against HasSession and HasApplied.
 	mutex        sync.RWMutex
 	sessions     []*Session
