@@ -27,6 +27,8 @@ const (
 	pollFraction = 0.02
 	// retryFraction is the interval between the hedged attempts of a late renewal, and between rejected calls.
 	retryFraction = 0.1
+	// usedExtensionFraction is the part of a lease's extension that counts. The rest covers a slow local clock.
+	usedExtensionFraction = 0.9
 )
 
 // releaseTimeout bounds the wait of Close and Unlock. The release continues until the Client is closed.
@@ -54,6 +56,7 @@ type Session struct {
 	leaseID int64
 	ttl     time.Duration
 	// renewalSendTime is the readClock time at which the last acknowledged grant or renewal was sent.
+	// An extension by an overloaded cluster is added to it, and so postpones every deadline that the renewal confirms.
 	renewalSendTime atomic.Int64
 	ctx             context.Context
 	cancel          context.CancelCauseFunc
@@ -141,6 +144,7 @@ func (s *Session) Context() context.Context { return deadlineContext{s.ctx, s.ch
 func (s *Session) GetTTL() time.Duration { return s.ttl }
 
 // GetRemainingTTL returns the time until the lease can expire, counted from when its last acknowledged renewal was sent.
+// It exceeds GetTTL while an overloaded cluster extends leases.
 func (s *Session) GetRemainingTTL() time.Duration { return s.getTimeUntil(1) }
 
 // Close ends the context and revokes the lease, so call it only when the work has stopped.
@@ -199,8 +203,8 @@ func (s *Session) maintainLease() {
 	delay := s.getTimeUntil(renewFraction)
 	for sleepUnlessDone(s.ctx, delay) && !s.abandonIdleLease() {
 		delay = s.scaleTTL(retryFraction)
-		if s.sendRenewal() {
-			delay = max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))
+		if nextRenewalTime, isRenewed := s.sendRenewal(); isRenewed {
+			delay = max(nextRenewalTime-readClock(), s.scaleTTL(pollFraction))
 		}
 	}
 	// In another cluster, the same ID may be another client's lease.
@@ -232,7 +236,7 @@ func (s *Session) abandonIdleLease() (isAbandoned bool) {
 	return true
 }
 
-func (s *Session) sendRenewal() (isRenewed bool) {
+func (s *Session) sendRenewal() (nextRenewalTime time.Duration, isRenewed bool) {
 	answer := s.client.renewer.renewLease(s, s.scaleTTL(retryFraction))
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
@@ -245,11 +249,13 @@ func (s *Session) sendRenewal() (isRenewed bool) {
 	case answer.response.TtlSeconds <= 0:
 		s.endSessionLocked(ErrLeaseEnded)
 	default:
-		s.renewalSendTime.Store(int64(answer.sendTime))
-		s.extendLocksLocked(answer.sendTime, answer.response.LossRevision)
-		return true
+		extension := max(time.Duration(answer.response.TtlSeconds)*time.Second-s.ttl, 0)
+		sendTime := answer.sendTime + time.Duration(usedExtensionFraction*float64(extension))
+		s.renewalSendTime.Store(max(s.renewalSendTime.Load(), int64(sendTime)))
+		s.extendLocksLocked(sendTime, answer.response.LossRevision)
+		return answer.sendTime + time.Duration(renewFraction*float64(s.ttl+extension)), true
 	}
-	return false
+	return 0, false
 }
 
 // releaseKeys also revokes a lease that a renewal has reported as ended, because an unrenewable one still has its keys.

@@ -1699,7 +1699,7 @@ type RenewResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Lease  int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	// 0 if the lease has ended or is unrenewable.
+	// 0 if the lease has ended or is unrenewable. It exceeds the granted TTL while an overload extends leases.
 	TtlSeconds int64 `protobuf:"varint,3,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	// At least the last revision at which a contender of this lease was marked, deleted or moved, other than by the lease's own
 	// Release or Transfer. It is 0 until the lease has had a contender of Acquire, and at least 1 from then on.

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/service/backup"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/lease"
 )
 
 const (
@@ -92,9 +93,14 @@ func (o *restoreOptions) chooseLockPolicy(machine *fsm.Machine) (backup.LockPoli
 }
 
 func warnOfLongLeases(output io.Writer, machine *fsm.Machine, laterHolderTTL, delay time.Duration) {
-	if maxTTL := max(machine.FindMaxHolderTTL(), laterHolderTTL); maxTTL > delay {
+	maxTTL := max(machine.FindMaxHolderTTL(), laterHolderTTL)
+	extendedTTL := time.Duration(lease.GetExtendedTTLSeconds(int64(maxTTL/time.Second))) * time.Second
+	if maxTTL > delay {
 		fmt.Fprintf(output, "warning: lock holders had TTLs of up to %v, above the delay of %v: stop them first\n",
 			maxTTL, delay)
+	} else if extendedTTL > delay {
+		fmt.Fprintf(output, "warning: an overload may have extended the leases of lock holders to %v, "+
+			"above the delay of %v: stop them first\n", extendedTTL, delay)
 	}
 	leases := backup.ListLongLeases(machine, delay)
 	if len(leases) == 0 {

@@ -139,6 +139,9 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	// Serve fails only when its listener is closed for a successor.
 	go func() { _ = server.Serve(listeners.client) }()
 	config.Logger.Info("serving clients", "address", config.Listen)
+	if listener.GetSocketPath(config.Listen) == "" {
+		go server.DetectOverload(ctx, nil, func() { p.reportOverload(ctx) })
+	}
 	go memory.CollapsePages()
 	successors := make(chan net.Conn, 1)
 	removeSecretFile := p.superviseLockCalls()

@@ -41,10 +41,11 @@ type pipeline struct {
 	// committedGroups receives this replica's groups before applyTasks receives their entries.
 	committedGroups taskQueue[*ProposalGroup]
 	// delayedGroups returns applied groups to the consensus stage, which completes them at their deadline.
-	delayedGroups taskQueue[*ProposalGroup]
-	snapshotTasks taskQueue[snapshotTask]
-	logReads      taskQueue[raft.LogRead]
-	periodicSave  periodicSave
+	delayedGroups  taskQueue[*ProposalGroup]
+	snapshotTasks  taskQueue[snapshotTask]
+	logReads       taskQueue[raft.LogRead]
+	periodicSave   periodicSave
+	overloadReport compactionWaiter
 	// spareEntries returns the buffers of apply tasks to the consensus stage.
 	spareEntries chan []raft.Entry
 

@@ -343,6 +343,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	})
 	go s.publishMember(ctx)
 	go s.publishSettings(ctx)
+	go clientServer.DetectOverload(ctx, s.replica.HasRenewalBacklog, s.replica.ReportOverload)
 	status := s.replica.GetStatus()
 	s.config.Logger.Info("serving clients", "address", s.config.ListenClient,
 		"cluster", fmt.Sprintf("%x", status.ClusterID), "member", fmt.Sprintf("%x", status.MemberID))

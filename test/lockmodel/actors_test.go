@@ -45,6 +45,7 @@ const (
 type renewal struct {
 	isSent, isApplied bool
 	ageTicks          int8
+	extensionTicks    int8
 	lossRevision      revision
 }
 
@@ -156,24 +157,32 @@ func (s *step) useFault() bool {
 	return s.remainingFaults >= 0
 }
 
+func (s *step) advanceClocks(kind commandKind) bool {
+	for index := range s.actors {
+		a := &s.actors[index]
+		a.leaseTicks = max(a.leaseTicks-1, 0)
+		a.lockTicks = max(a.lockTicks-1, 0)
+		if a.phase == working && a.lockTicks == 0 {
+			a.phase = stopped
+		}
+		if a.renewal.isSent {
+			a.renewal.ageTicks++
+		}
+		if a.renewal.ageTicks == ttlTicks+a.renewal.extensionTicks {
+			a.renewal = renewal{}
+		}
+	}
+	return s.applyCommand(modelCommand{kind: kind})
+}
+
 // environmentActions run once per state, as actor 0.
 var environmentActions = []action{
-	{"tick", func(s *step, _ int8, _ *actor) bool {
-		for index := range s.actors {
-			a := &s.actors[index]
-			a.leaseTicks = max(a.leaseTicks-1, 0)
-			a.lockTicks = max(a.lockTicks-1, 0)
-			if a.phase == working && a.lockTicks == 0 {
-				a.phase = stopped
-			}
-			if a.renewal.isSent {
-				a.renewal.ageTicks++
-			}
-			if a.renewal.ageTicks == ttlTicks {
-				a.renewal = renewal{}
-			}
-		}
-		return s.applyCommand(modelCommand{kind: tickCommand})
+	{"tick", func(s *step, _ int8, _ *actor) bool { return s.advanceClocks(tickCommand) }},
+	{"report overload", func(s *step, _ int8, _ *actor) bool {
+		return s.scenario.hasOverload && !s.server.isOverloaded && s.applyCommand(modelCommand{kind: reportOverloadCommand})
+	}},
+	{"tick under overload", func(s *step, _ int8, _ *actor) bool {
+		return s.server.isOverloaded && s.advanceClocks(overloadedTickCommand)
 	}},
 	// A write of a try-lock's key or of a 0.4 guard is an immediate break, which excludes nothing.
 	{"put data", func(s *step, _ int8, _ *actor) bool {
@@ -223,10 +232,10 @@ func isContenderGranted(s *step, index int8) bool { return s.server.contenders[i
 // renewAtOnce has no delay, which gives the holder the longest time to work.
 var renewAtOnce = action{"renew", func(s *step, index int8, a *actor) bool {
 	if s.applyCommand(modelCommand{kind: renewCommand, actor: index}) {
-		a.leaseTicks = ttlTicks
+		a.leaseTicks = s.server.leases[index].remainingTicks
 		isLost := s.scenario.forms[index] == promptPackageForm && s.server.leases[index].lossRevision > a.token
 		if a.phase != idle && !isLost {
-			a.lockTicks = ttlTicks
+			a.lockTicks = a.leaseTicks
 		}
 	}
 	return true

@@ -90,6 +90,7 @@ var packageActions = []action{
 		}
 		if s.applyCommand(modelCommand{kind: renewCommand, actor: index}) {
 			a.renewal.isApplied = true
+			a.renewal.extensionTicks = s.server.leases[index].remainingTicks - ttlTicks
 			a.renewal.lossRevision = s.server.leases[index].lossRevision
 		} else {
 			a.renewal = renewal{}
@@ -119,7 +120,7 @@ func receiveRenewal(s *step, index int8, a *actor) bool {
 		return false
 	}
 	a.renewal = renewal{}
-	a.leaseTicks = ttlTicks - received.ageTicks
+	a.leaseTicks = max(a.leaseTicks, ttlTicks+received.extensionTicks-received.ageTicks)
 	if a.phase != queued && a.phase != working {
 		return true
 	}

@@ -20,12 +20,15 @@ import (
 const (
 	lockName     layout.Name = "lock"
 	tickDuration             = time.Second
+	// overloadTickDuration gives the state machine's extension and deferral the lengths of the model's.
+	overloadTickDuration = 10 * time.Second
 )
 
 // replay applies the commands of a schedule to the real state machine.
 type replay struct {
-	machine    *fsm.Machine
-	entryIndex uint64
+	machine      *fsm.Machine
+	entryIndex   uint64
+	tickDuration time.Duration
 	// tokens maps the model's create revisions to the machine's.
 	tokens map[revision]int64
 }
@@ -38,13 +41,17 @@ func getMarkerKey(actor int8) []byte { return append(getKey(actor), layout.WaitM
 
 // replaySchedule returns the first difference between the model and the state machine.
 func (s *scenario) replaySchedule(schedule []transition) error {
-	r := &replay{machine: fsm.New(), tokens: map[revision]int64{}}
+	r := &replay{machine: fsm.New(), tokens: map[revision]int64{}, tickDuration: tickDuration}
+	if s.hasOverload {
+		r.tickDuration = overloadTickDuration
+	}
 	r.machine.RaiseVersion(fsm.NewestVersion)
 	r.beginEntry(0)
 	current, next := s.buildInitialWorld(), &step{scenario: s}
 	for actor := range int8(actorCount) {
 		if s.attemptCounts[actor] > 0 {
-			r.applyRequest(command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: getLeaseID(actor), TTL: ttlTicks}, &pb.LeaseGrantResponse{})
+			request := &pb.LeaseGrantRequest{ID: getLeaseID(actor), TTL: r.convertToSeconds(ttlTicks)}
+			r.applyRequest(command.KindLeaseGrant, request, &pb.LeaseGrantResponse{})
 		}
 	}
 	for index, t := range schedule {
@@ -63,6 +70,10 @@ func (s *scenario) replaySchedule(schedule []transition) error {
 func (r *replay) beginEntry(elapsed time.Duration) {
 	r.entryIndex++
 	r.machine.BeginEntry(r.entryIndex, 1, r.machine.GetLogTime()+elapsed)
+}
+
+func (r *replay) convertToSeconds(tickCount int8) int64 {
+	return int64(tickCount) * int64(r.tickDuration/time.Second)
 }
 
 // applyRequest reports whether the request succeeded.
@@ -106,7 +117,14 @@ func (r *replay) applyStep(s *step) error {
 	isAccepted := s.isAccepted
 	switch c.kind {
 	case tickCommand:
-		r.beginEntry(tickDuration)
+		r.beginEntry(r.tickDuration)
+	case reportOverloadCommand:
+		r.machine.Apply(r.machine.BuildOverloadCommand(), nil)
+	case overloadedTickCommand:
+		for range 2 {
+			r.beginEntry(r.tickDuration / 2)
+			r.machine.Apply(r.machine.BuildOverloadCommand(), nil)
+		}
 	case renewCommand:
 		return r.applyRenewal(s)
 	case acquireCommand:
@@ -172,6 +190,9 @@ func (r *replay) applyRenewal(s *step) error {
 	r.applyRequest(command.KindLeaseRenew, &coordinationpb.RenewRequest{Lease: getLeaseID(actor)}, &response)
 	if isRenewed := response.TtlSeconds > 0; isRenewed != s.isAccepted {
 		return fmt.Errorf("the renewal has TTL %d, but isAccepted is %t in the model", response.TtlSeconds, s.isAccepted)
+	}
+	if expected := r.convertToSeconds(s.server.leases[actor].remainingTicks); s.isAccepted && response.TtlSeconds != expected {
+		return fmt.Errorf("the renewal has TTL %d, expected %d", response.TtlSeconds, expected)
 	}
 	token := s.actors[actor].token
 	if s.isAccepted && token != 0 && s.server.leases[actor].lossRevision > token && response.LossRevision <= r.tokens[token] {

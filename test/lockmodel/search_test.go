@@ -19,6 +19,7 @@ type scenario struct {
 	attemptCounts [actorCount]int8
 	faultCount    int
 	writesName    bool
+	hasOverload   bool
 	omitted       rule
 }
 
@@ -167,6 +168,7 @@ func (s *scenario) formatSchedule(schedule []transition) string {
 }
 
 // listScenarios returns a package with two attempts beside each other form, and one with a single attempt beside each pair of forms.
+// Under overload, which multiplies the states, it has one attempt beside each of etcd's forms.
 func listScenarios() map[string]*scenario {
 	scenarios, first := map[string]*scenario{}, promptPackageForm
 	if *isThorough {
@@ -182,6 +184,12 @@ func listScenarios() map[string]*scenario {
 				forms: [actorCount]form{first, second, third}, attemptCounts: [actorCount]int8{1, 1, 1}, faultCount: *faultCount,
 				writesName: third != version4PackageForm,
 			}
+		}
+	}
+	for _, second := range []form{serviceForm, mutexForm, tryLockForm} {
+		scenarios[second.String()+" under overload"] = &scenario{
+			forms: [actorCount]form{packageForm, second}, attemptCounts: [actorCount]int8{1, 1}, faultCount: *faultCount - 1,
+			hasOverload: true,
 		}
 	}
 	return scenarios
@@ -207,6 +215,7 @@ func TestNoScheduleViolatesLock(t *testing.T) {
 
 func TestEachRuleIsNecessary(t *testing.T) {
 	for omitted, name := range map[rule]string{
+		ruleExtendedNotice:    "mutex under overload",
 		ruleGuard:             "try-lock",
 		ruleNoOvertaking:      "mutex and try-lock",
 		ruleTryLockDelays:     "try-lock",

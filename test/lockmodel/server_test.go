@@ -6,6 +6,9 @@ const (
 	noActor    = -1
 	// ttlTicks is the TTL of every lease. Log time advances as fast as real time, which is the worst case.
 	ttlTicks = 2
+	// extendedTicks is the TTL of a renewal under overload, and maxDeferredTicks the longest deferral of an expiry.
+	extendedTicks    = 3
+	maxDeferredTicks = 2
 )
 
 // revision is 0 for a key that does not exist.
@@ -37,9 +40,11 @@ func (c contender) isFromAcquire() bool { return c.state >= waiting && !c.isServ
 type lease struct {
 	// remainingTicks is 0 once the lease has ended.
 	remainingTicks int8
-	isUnrenewable  bool
-	epoch          int8
-	lossRevision   revision
+	// deferredTicks counts the ticks at which an overload has deferred the expiry. remainingTicks stays 1 meanwhile.
+	deferredTicks int8
+	isUnrenewable bool
+	epoch         int8
+	lossRevision  revision
 }
 
 func (l lease) isRenewable() bool { return l.remainingTicks > 0 && !l.isUnrenewable }
@@ -72,6 +77,7 @@ const (
 	ruleEpoch             rule = "apply rejects an older epoch"
 	ruleReleaseNamesToken rule = "a release names its token and its epoch"
 	ruleNotice            rule = "a broken lock lasts for one TTL"
+	ruleExtendedNotice    rule = "a broken lock also lasts until an earlier extension ends"
 	ruleUnrenewable       rule = "a break makes another client's lease unrenewable instead of marking its key"
 	ruleLossRevision      rule = "a renewal extends a lock only if the loss revision shows it intact"
 	ruleGrantDeadline     rule = "a waiter accepts a grant only within its own deadline"
@@ -83,6 +89,8 @@ type server struct {
 	leases     [actorCount]lease
 	contenders [actorCount]contender
 	name       nameKey
+	// isOverloaded lasts until a tickCommand.
+	isOverloaded bool
 }
 
 type commandKind int8
@@ -106,6 +114,9 @@ const (
 	putDataCommand
 	deleteNameCommand
 	tickCommand
+	reportOverloadCommand
+	// overloadedTickCommand is a tick during which the reports of overload continue.
+	overloadedTickCommand
 )
 
 type modelCommand struct {
@@ -151,10 +162,9 @@ func (s *server) executeCommand(c modelCommand, omitted rule) bool {
 	case acquireCommand, releaseCommand, raiseEpochCommand:
 		return s.executeWithEpoch(c, omitted)
 	case renewCommand:
-		if !s.leases[c.actor].isRenewable() {
-			return false
-		}
-		s.leases[c.actor].remainingTicks = ttlTicks
+		return s.renewLease(&s.leases[c.actor])
+	case reportOverloadCommand:
+		s.isOverloaded = true
 	case breakCommand:
 		return s.breakLock(c, omitted)
 	case serviceLockCommand:
@@ -180,10 +190,23 @@ func (s *server) executeCommand(c modelCommand, omitted rule) bool {
 			s.name.token = created
 		}
 		s.name = nameKey{kind: data, token: s.name.token}
-	case tickCommand:
+	case tickCommand, overloadedTickCommand:
+		s.isOverloaded = c.kind == overloadedTickCommand
 		s.advanceTime()
 	default:
 		return s.executeVersion4Command(c)
+	}
+	return true
+}
+
+func (s *server) renewLease(l *lease) bool {
+	if !l.isRenewable() {
+		return false
+	}
+	l.deferredTicks = 0
+	l.remainingTicks = max(l.remainingTicks, ttlTicks)
+	if s.isOverloaded {
+		l.remainingTicks = extendedTicks
 	}
 	return true
 }
@@ -284,6 +307,9 @@ func (s *server) breakLock(c modelCommand, omitted rule) bool {
 		s.leases[c.actor].lossRevision = s.createRevision()
 		holder.state = broken
 		holder.noticeTicks = ttlTicks
+		if omitted != ruleExtendedNotice {
+			holder.noticeTicks = max(ttlTicks, s.leases[c.actor].remainingTicks)
+		}
 		if omitted == ruleNotice {
 			holder.noticeTicks--
 		}
@@ -302,6 +328,10 @@ func (s *server) advanceTime() {
 			}
 		}
 		if l.remainingTicks == 0 {
+			continue
+		}
+		if s.isOverloaded && l.remainingTicks == 1 && !l.isUnrenewable && l.deferredTicks < maxDeferredTicks {
+			l.deferredTicks++
 			continue
 		}
 		l.remainingTicks--

@@ -226,7 +226,7 @@ func (n *node) submitLockRequest(request proto.Message) *operation {
 			o.decodeResponse(&response)
 			// The TTL 0 does not show the end of a lease, which Break may have made unrenewable.
 			if response.TtlSeconds > 0 {
-				checker.leases[request.Lease].recordRenewal(o.sendTime)
+				checker.leases[request.Lease].recordRenewal(o.sendTime, response.TtlSeconds)
 			}
 		}
 	case *pb.LeaseRevokeRequest:

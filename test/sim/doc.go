@@ -40,7 +40,7 @@
 //     current member when it starts.
 //   - A witness is never rolled back on its own machine.
 //
-// Seeds from 75,000,000 up to 100,000,000 add speculative reads.
+// Seeds from 75,000,000 up to 100,000,000 add speculative reads, and those from 70,000,000 reports of overload.
 //
 // # Checkers
 //

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/state/command"
+	"quorate/internal/state/fsm"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 type leaseRecord struct {
 	id  int64
 	ttl time.Duration
-	// safeUntil is ttl after the send time of the last acknowledged grant or renewal.
+	// safeUntil is the latest end that a grant or renewal has promised: its TTL after its send time.
 	safeUntil         time.Duration
 	isRevokeRequested bool
 	// endTime is when the lease was first seen to have ended, or zero.
@@ -37,8 +38,8 @@ func (l *leaseRecord) checkExpiry() {
 	}
 }
 
-func (l *leaseRecord) recordRenewal(sendTime time.Duration) {
-	l.safeUntil = max(l.safeUntil, sendTime+l.ttl)
+func (l *leaseRecord) recordRenewal(sendTime time.Duration, responseTTLSeconds int64) {
+	l.safeUntil = max(l.safeUntil, sendTime+max(l.ttl, time.Duration(responseTTLSeconds)*time.Second))
 	l.checkExpiry()
 }
 
@@ -55,7 +56,7 @@ func (n *node) submitGrant(ttlSeconds int64, onReady func(*leaseRecord)) {
 	lease := &leaseRecord{id: int64(len(leases) + 1), ttl: time.Duration(ttlSeconds) * time.Second}
 	leases[lease.id] = lease
 	n.submitCommand(fmt.Sprint("grant lease ", lease.id), command.KindLeaseGrant, &pb.LeaseGrantRequest{ID: lease.id, TTL: ttlSeconds}, func(o *operation) {
-		lease.recordRenewal(o.sendTime)
+		lease.recordRenewal(o.sendTime, ttlSeconds)
 		n.submitWrite(&write{key: lease.getSessionKey(), lease: lease.id, onApplied: func(int64) { onReady(lease) }})
 	})
 }
@@ -65,7 +66,7 @@ func (n *node) submitRenewal(lease *leaseRecord) *operation {
 		var response pb.LeaseKeepAliveResponse
 		o.decodeResponse(&response)
 		if response.GetTTL() > 0 {
-			lease.recordRenewal(o.sendTime)
+			lease.recordRenewal(o.sendTime, response.GetTTL())
 		} else {
 			lease.recordEnd(n.cluster.now)
 		}
@@ -75,6 +76,21 @@ func (n *node) submitRenewal(lease *leaseRecord) *operation {
 func (n *node) submitRevoke(lease *leaseRecord) {
 	lease.isRevokeRequested = true
 	n.submitCommand(fmt.Sprint("revoke lease ", lease.id), command.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: lease.id}, func(*operation) {})
+}
+
+// scheduleOverloadReports makes a random replica report overload at random times until endTime.
+// Some gaps exceed fsm.OverloadDuration.
+func (c *cluster) scheduleOverloadReports(endTime time.Duration) {
+	c.scheduleAfter(c.drawDuration(drawElement(c.random, time.Second, 2*fsm.OverloadDuration)), func() {
+		if c.now >= endTime {
+			return
+		}
+		if n := drawElement(c.random, c.nodes...).drawMachine(); n.isRunning() {
+			c.counters["overload report"]++
+			n.replica.ReportOverload()
+		}
+		c.scheduleOverloadReports(endTime)
+	})
 }
 
 // checkDeletion accepts a client's delete of one key or of batchKeys, or the end of a lease with exactly its keys.

@@ -35,6 +35,9 @@ const (
 	firstReopeningSeed = 100_000_000
 	// The seeds from firstSpeculationSeed up to firstReopeningSeed add speculative reads, and the odd ones replacements.
 	firstSpeculationSeed = 75_000_000
+	// The seeds from firstOverloadSeed up to firstSpeculationSeed add reports of overload, and the odd ones the
+	// clients of package lockcheck.
+	firstOverloadSeed = 70_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -91,7 +94,8 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.useLeaderLease = false
 		config.hasReplacements = seed%2 == 1
 	}
-	hasLockClients := seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed
+	hasOverload := seed >= firstOverloadSeed && seed < firstSpeculationSeed
+	hasLockClients := (seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed) || (hasOverload && seed%2 == 1)
 	if hasLockClients {
 		config.initialVersion = drawElement(random, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
 		config.hasBatches = seed%8 == 0
@@ -118,6 +122,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 			c.startProcesses()
 			faults.resizeCluster(drawElement(random, 1, 2))
 			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
+		}
+		if hasOverload {
+			c.scheduleOverloadReports(c.now + duration)
 		}
 		finishLockClients := func() {}
 		if hasLockClients {

@@ -32,6 +32,7 @@ var version6Scenarios = []applyScenario{
 	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
 	{"reserve of the quota", (*logRecorder).applyReserveScenario},
 	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
+	{"overload", (*logRecorder).applyOverloadScenario},
 	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},
 	{"waiters of one name before a mutex", (*logRecorder).applyDeadlockedWaiterScenario},
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,9 @@ const (
 	leaseEnded
 )
 
+// maxExpiryDeferral is the bound of docs/leases.md for an overloaded cluster.
+const maxExpiryDeferral = 20 * time.Second
+
 // lease is one TTL lease with its keepalive stream. It holds a presence key, whose deletion shows when it ended.
 type lease struct {
 	shard  *fleetShard
@@ -42,6 +46,8 @@ type lease struct {
 	renewals []renewal
 	// earliestExpiry is the TTL after the send time of the last acknowledged renewal. latestExpiry is the granted TTL after its answer.
 	earliestExpiry, latestExpiry time.Duration
+	// grantedSeconds is the TTL of the grant. A longer one in a renewal is an extension.
+	grantedSeconds int64
 	// initialOutage is the run's total outage when latestExpiry was set.
 	initialOutage time.Duration
 	// nextRenewalTime is when the first renewal that is not yet in renewals is due.
@@ -99,7 +105,12 @@ func (l *lease) putPresenceKey() {
 }
 
 func (l *lease) extendExpiry(sendTime time.Duration, grantedSeconds int64) {
-	l.earliestExpiry = sendTime + l.shard.fleet.leaseTTL
+	l.grantedSeconds = cmp.Or(l.grantedSeconds, grantedSeconds)
+	extension := time.Duration(max(grantedSeconds-l.grantedSeconds, 0)) * time.Second
+	if extension > 0 {
+		l.shard.extensionTime = l.shard.Now
+	}
+	l.earliestExpiry = max(l.earliestExpiry, sendTime+l.shard.fleet.leaseTTL+extension)
 	l.latestExpiry = l.shard.Now + time.Duration(grantedSeconds)*time.Second
 	l.initialOutage = l.shard.Run.GetTotalOutage(l.shard.Now)
 }
@@ -220,7 +231,12 @@ func (l *lease) abandonLease() {
 	s := l.shard
 	// Time without a leader is not charged to a lease, so it moves the deadline.
 	getDeadline := func(now time.Duration) time.Duration {
-		return l.latestExpiry + s.fleet.ExpiryTolerance + s.Run.GetTotalOutage(now) - l.initialOutage
+		deadline := l.latestExpiry + s.fleet.ExpiryTolerance + s.Run.GetTotalOutage(now) - l.initialOutage
+		if s.extensionTime > l.earliestExpiry {
+			// A cluster that extends other leases also defers this expiry.
+			return deadline + maxExpiryDeferral
+		}
+		return deadline
 	}
 	var checkExpiry driver.TimerFunc
 	checkExpiry = func(time.Duration) {

@@ -18,6 +18,8 @@ type fleetShard struct {
 	// extraLeases belong to no worker. The mass-expiry scenario abandons them.
 	extraLeases  []*lease
 	releaseCount int
+	// extensionTime is when a renewal last showed that the cluster is overloaded, or 0.
+	extensionTime time.Duration
 
 	// checkedMessages is indexed by watch ID.
 	checkedMessages [watchCount]checkedMessage

@@ -29,6 +29,19 @@ func registerProxyService(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(batchrpc.IssueTokenMethod, backend.Executor.BuildBarrierHandler(s.issueToken))
 	router.HandleUnary(batchrpc.TermQueryMethod, backend.Executor.BuildTermQueryHandler())
 	router.HandleUnary(wire.ProbeMethod, s.handleProbe)
+	router.HandleUnary(batchrpc.ReportOverloadMethod, s.handleOverloadReport)
+}
+
+// handleOverloadReport answers batchrpc.ReportOverloadMethod. A rack proxy has no user, so its certificate suffices.
+func (s *proxyService) handleOverloadReport(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
+	b := s.backend
+	lacksCredentials := b.Node.Machine.GetAuthState().IsEnabled && call.GetCertificate() == nil
+	if lacksCredentials || call.HasMetadata(wire.ProxiedMetadataKey) {
+		call.Fail(flushQueue, rpctypes.ErrGRPCPermissionDenied)
+		return
+	}
+	b.Node.Replica.ReportOverload()
+	call.Reply(flushQueue, nil)
 }
 
 // handleProbe answers wire.ProbeMethod.

@@ -60,6 +60,11 @@ func ExportState(
 			writer.putValue("meta", []byte("finishedCompactRev"), encodeRevisionKey(revision, 0))
 			machine.VisitLeases(func(granted *lease.Lease) bool {
 				exported := &leasepb.Lease{ID: leaseIDs[granted.ID], TTL: granted.TTLSeconds}
+				extendedSeconds := lease.GetExtendedTTLSeconds(granted.TTLSeconds)
+				if keepsLocks && extendedSeconds > granted.TTLSeconds && machine.GetVersion() >= fsm.VersionTenures {
+					// A holder relies on an extension, which it may have received after the backup.
+					exported.RemainingTTL = extendedSeconds
+				}
 				writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(exported.ID)), exported)
 				return true
 			})

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// minRestoreDelay covers the usual TTLs of holders that started after the backup.
-	minRestoreDelay = 30 * time.Second
+	// minRestoreDelay covers the usual TTLs of holders that started after the backup, and every extension of a lease.
+	minRestoreDelay = max(30, lease.MaxExtendedTTLSeconds) * time.Second
 	// maxDefaultRestoreDelay keeps one lease with a long TTL from prolonging an outage, unless the operator decides so.
 	maxDefaultRestoreDelay = 5 * time.Minute
 )

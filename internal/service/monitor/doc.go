@@ -63,6 +63,7 @@
 //     how far the last one is behind.
 //   - watch_cut_offs_total{reason}: `compacted` or `resync`.
 //   - `leases`, leases_expired_total: Cluster-wide, so aggregate with `max`.
+//   - leases_extended: 1 while an overload extends renewals and defers expiry. Cluster-wide.
 //   - queue_waiting_items, queue_claimed_items, queue_waiting_workers: The sums over all work queues. Cluster-wide, so
 //     aggregate with `max`.
 //   - queue_completed_items_total, queue_returned_items_total, queue_dead_letters_total: How claims ended. Each replica

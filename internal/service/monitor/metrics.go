@@ -107,6 +107,11 @@ func (m *monitor) collectStore(w metricWriter) {
 	w.writeGauge("store_history_bytes", "Memory that the history holds.", float64(sizes.HistoryBytes), nil)
 	w.writeGauge("store_allocated_bytes", "All memory that the store references.", float64(sizes.AllocatedBytes), nil)
 	w.writeGauge("leases", "Live leases in the cluster.", float64(leaseCount), nil)
+	var isOverloaded float64
+	if machine.IsOverloaded() {
+		isOverloaded = 1
+	}
+	w.writeGauge("leases_extended", "1 while an overload extends renewals and defers expiry.", isOverloaded, nil)
 	w.writeCounter("leases_expired_total", "Lease expiries in the cluster that this process has applied.", expiredCount, nil)
 	w.writeCounter("lease_renewals_total", "Lease renewals that this replica has proposed.", m.Backend.Executor.GetRenewalCount(), nil)
 	w.writeCounter("large_read_time_slices_total", "Time slices of about 1 ms that large reads have used.", m.Backend.LargeReads.GetTimeSliceCount(), nil)

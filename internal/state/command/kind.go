@@ -57,6 +57,7 @@ const (
 	KindUpdateBinding                     // bindingpb.UpdateBindingRequest
 	KindOpenClientSession                 // the hashed secret (8 bytes); the response is a writesessionpb.OpenWriteSessionResponse
 	KindSetMemoryLimits                   // fsm.MemoryLimits, from the leader, without a caller. It needs cluster version 6
+	KindReportOverload                    // empty, from a replica, without a caller. It needs cluster version 6
 	kindEnd
 )
 

@@ -30,18 +30,32 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		return
 	}
 	for m.costBuckets.expiry <= maxExpiryLevel {
-		expired := m.leases.FindExpired(logTime, false)
+		expired := m.findExpiredLease(logTime)
 		if expired == nil {
 			return
-		}
-		if logTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
-			expired = m.leases.FindExpired(logTime, true)
 		}
 		m.costBuckets.expiry += time.Duration(m.expireLease(expired)) * expiryTimePerCost
 		if m.expiryObserver != nil && !m.expiryObserver() {
 			return
 		}
 	}
+}
+
+// findExpiredLease returns the lease that expires next, or nil.
+func (m *Machine) findExpiredLease(logTime time.Duration) *lease.Lease {
+	dueTime := logTime - m.getExpiryDeferral()
+	expired := m.leases.FindExpired(dueTime, false)
+	if expired == nil {
+		// No renewal could save this lease, and a break has stated its end.
+		if id, deadline, isFound := m.leases.GetEarliestUnrenewable(); isFound && deadline <= logTime {
+			return m.leases.Find(id)
+		}
+		return nil
+	}
+	if dueTime-expired.Deadline > minBacklogDelay && (m.leases.GetCount()%2 == 0 || m.leases.IsLarge(expired)) {
+		return m.leases.FindExpired(dueTime, true)
+	}
+	return expired
 }
 
 // ObserveExpiries makes BeginEntry call observer after each expiry of a lease. Its result false leaves the other due
@@ -70,16 +84,23 @@ func (m *Machine) markLeaseIfLarge(target *lease.Lease) {
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease or marked contender expires, or a
 // count of a quota or the backlog of grants continues. needsLogTime tells the leader to keep log time advancing.
-// It is true while any of these exists, during the restore delay, and while auth is enabled,
+// It is true while any of these exists, during an overload and the restore delay, and while auth is enabled,
 // because tokens expire on log time.
 func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
 	workDeadline := m.getLockDeadline()
 	if m.quotas.IsCounting() {
 		workDeadline = min(workDeadline, m.GetLogTime()+maxCountSteps*countStepInterval)
 	}
+	if m.IsOverloaded() {
+		workDeadline = min(workDeadline, m.getOverloadEnd())
+	}
 	deadline, hasLeases := m.leases.GetEarliestDeadline()
 	if !hasLeases {
 		return workDeadline, m.GetAuthState().IsEnabled || workDeadline != math.MaxInt64 || m.GetRestoreDelay() > 0
+	}
+	deadline += min(m.getExpiryDeferral(), math.MaxInt64-deadline)
+	if _, unrenewableDeadline, isFound := m.leases.GetEarliestUnrenewable(); isFound {
+		deadline = min(deadline, unrenewableDeadline)
 	}
 	if delay := m.costBuckets.expiry - maxExpiryLevel; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)

@@ -23,7 +23,8 @@ func (m *Machine) GetHash() uint64 {
 func (m *Machine) GetPartialHash() uint64 {
 	return m.changeHash ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
 		uint64(m.GetVersion()-VersionInitial) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.costBuckets.expiry<<1^m.costBuckets.overrun<<32) ^
-		m.hashRestoreState() ^ m.locks.GetHash() ^ m.queues.GetHash() ^ m.lockCalls.GetHash() ^ m.costBuckets.copies.getHash()
+		m.hashRestoreState() ^ m.locks.GetHash() ^ m.queues.GetHash() ^ m.lockCalls.GetHash() ^ m.costBuckets.copies.getHash() ^
+		bits.RotateLeft64(uint64(m.getOverloadEnd()), 13)
 }
 
 func (m *Machine) hashChange(first, second, third uint64) {

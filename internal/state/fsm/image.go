@@ -84,6 +84,7 @@ type Capture struct {
 	tokenExtensions, sessionRuns, quotas []byte
 	version4Revision                     int64
 	version6Revision                     int64
+	overloadEnd                          time.Duration
 }
 
 // Capture records the current content. It copies no lease and no key.
@@ -96,6 +97,7 @@ func (m *Machine) Capture() *Capture {
 		version4Revision: m.version4Revision, changeHash: m.changeHash, largeLeaseIDs: m.leases.ListLargeIDs(),
 		origin: m.GetOrigin(), maxHolderTTLSeconds: m.maxHolderTTLSeconds, locks: m.locks.TakeSnapshot(),
 		version6Revision: m.version6Revision.Load(),
+		overloadEnd:      m.getOverloadEnd(),
 		queues:           m.queues.TakeSnapshot(),
 		lockCalls:        m.lockCalls.TakeSnapshot().Encode,
 	}
@@ -108,12 +110,16 @@ func (c *Capture) BuildImage() kv.Image { return c.extendImage(c.store.BuildImag
 // chunks in memory.
 func (c *Capture) extendImage(image kv.Image) kv.Image {
 	versionRevisions := wire.AppendInt(wire.AppendInt(nil, 1, c.version4Revision), 2, c.version6Revision)
+	levels := c.costBuckets.encodeLevels()
+	if c.overloadEnd != 0 {
+		levels = wire.AppendInt(levels, overloadEndField, int64(c.overloadEnd))
+	}
 	sections := [sectionCount]sectionEncoder{
 		leaseSection:            c.leases.Encode,
 		authSection:             newBytesEncoder(c.authState.Encode()),
 		sessionSection:          newBytesEncoder(c.sessions),
 		tokenExtensionSection:   newBytesEncoder(c.tokenExtensions),
-		costBucketSection:       newBytesEncoder(c.costBuckets.encodeLevels()),
+		costBucketSection:       newBytesEncoder(levels),
 		sessionRunSection:       newBytesEncoder(c.sessionRuns),
 		quotaSection:            newBytesEncoder(c.quotas),
 		version4RevisionSection: newBytesEncoder(versionRevisions),
@@ -180,9 +186,11 @@ func (m *Machine) Restore(image kv.Image) error {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.costBuckets, m.version4Revision, m.changeHash = costBuckets, version4Revision, uint64(changeHash)
-	// The section has been decoded once.
+	// These sections have been decoded once.
 	version6Revision, _ := wire.DecodeInt(sections[version4RevisionSection], 2)
 	m.version6Revision.Store(version6Revision)
+	overloadEnd, _ := wire.DecodeInt(sections[costBucketSection], overloadEndField)
+	m.overloadEnd.Store(overloadEnd)
 	m.version.Store(uint32(version))
 	m.publishTableBytes()
 	if version < VersionContenders {

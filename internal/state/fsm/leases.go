@@ -51,8 +51,12 @@ func (m *Machine) applyLeaseRenew(c *command.Decoded) error {
 		return nil
 	}
 	m.recordHolderLease(target)
-	m.leases.Renew(target, m.GetLogTime())
-	m.appendLeaseResponse(c.LeaseID, target.TTLSeconds)
+	if m.IsOverloaded() {
+		m.leases.Extend(target, m.GetLogTime())
+	} else {
+		m.leases.Renew(target, m.GetLogTime())
+	}
+	m.appendLeaseResponse(c.LeaseID, target.GetPromisedSeconds(m.GetLogTime()))
 	if e := &m.executor; e.isResponding {
 		e.response = wire.AppendInt(e.response, coordinationpb.LossRevisionField, m.getLossRevision(target))
 	}

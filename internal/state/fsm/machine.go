@@ -98,6 +98,8 @@ type Machine struct {
 	version4Revision int64
 	// version6Revision is that at which it became VersionTenures.
 	version6Revision atomic.Int64
+	// overloadEnd is the log time until which the last report of overload holds, or 0.
+	overloadEnd atomic.Int64
 	// changeHash is the sum of the hashes of all puts, token extensions and outcomes of numbered writes
 	// since VersionContenders.
 	changeHash uint64
@@ -316,6 +318,8 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 		return m.applyCompact(c.Request)
 	case c.Kind == command.KindSetMemoryLimits:
 		return m.applyMemoryLimits(c.Request)
+	case c.Kind == command.KindReportOverload:
+		return m.applyOverloadReport()
 	case c.Kind == command.KindRaiseVersion:
 		return m.applyRaiseVersion(c.Request)
 	case c.Kind == command.KindLeaveLockCalls:

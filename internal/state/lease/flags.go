@@ -24,6 +24,9 @@ func (t *Table) SetFlag(lease *Lease, flag Flags) {
 	t.hash ^= lease.computeFlagsHash()
 	lease.flags |= flag
 	t.hash ^= lease.computeFlagsHash()
+	if flag&FlagUnrenewable != 0 {
+		t.unrenewable.ReplaceOrInsert(unrenewableEntry{lease.Deadline, lease.ID})
+	}
 }
 
 func (l *Lease) computeFlagsHash() uint64 {

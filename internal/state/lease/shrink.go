@@ -17,6 +17,7 @@ func (t *Table) Shrink() {
 	former := *t
 	*t = Table{freeKeySets: former.freeKeySets, snapshotCount: former.snapshotCount, getKey: former.getKey}
 	t.keySets = former.keySets
+	t.unrenewable = former.unrenewable
 	t.initializeIndexes()
 	for formerIndex := range former.slots.length {
 		lease := former.slots.getElement(formerIndex)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/btree"
+
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/slotindex"
@@ -34,6 +36,8 @@ type Table struct {
 	queues         [64]expiryQueue
 	usedQueues     uint64
 	queuePositions pagedArray[uint32]
+	// unrenewable has a second entry for each lease with FlagUnrenewable.
+	unrenewable *btree.BTreeG[unrenewableEntry]
 
 	getKey func(mvcc.KeyID) []byte
 
@@ -43,7 +47,7 @@ type Table struct {
 
 // NewTable returns an empty table. getKey resolves the ID of an attached key.
 func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
-	table := &Table{getKey: getKey}
+	table := &Table{getKey: getKey, unrenewable: newUnrenewableIndex()}
 	table.initializeIndexes()
 	return table
 }
@@ -161,6 +165,9 @@ func (t *Table) Remove(lease *Lease) {
 	slotIndex, _ := t.slotIndexes.Find(uint64(lease.ID))
 	t.hash ^= t.GetLockState(lease).computeHash(lease.ID)
 	t.dequeueSlot(slotIndex)
+	if lease.HasFlag(FlagUnrenewable) {
+		t.unrenewable.Delete(unrenewableEntry{lease.Deadline, lease.ID})
+	}
 	t.slotIndexes.Remove(uint64(lease.ID))
 	t.SetKeys(lease, nil, 0)
 	t.freeSlots.appendElement(slotIndex)

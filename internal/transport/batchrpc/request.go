@@ -23,6 +23,9 @@ const (
 	FetchMethod = "/quorate.v2.Proxy/Fetch"
 	// IssueTokenMethod is a unary method with an empty request. It returns a token for the connection's certificate.
 	IssueTokenMethod = "/quorate.v2.Proxy/IssueToken"
+	// ReportOverloadMethod is a unary method with an empty request and response. The caller's clients wait for it, so
+	// the replica reports overload.
+	ReportOverloadMethod = "/quorate.v2.Proxy/ReportOverload"
 )
 
 const (

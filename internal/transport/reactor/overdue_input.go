@@ -8,9 +8,22 @@ const maxTurnWait = 100 * time.Millisecond
 
 // recordWait precedes the quantum of slot.
 func (p *Poller) recordWait(slot *pollerSlot) {
-	if p.tracksOverdueInput && p.now-max(slot.readyTime, slot.quantumTime) >= maxTurnWait {
+	if p.now-max(slot.readyTime, slot.quantumTime) < maxTurnWait {
+		return
+	}
+	if p.tracksOverdueInput {
 		p.overdueEndTime = p.now + maxTurnWait
 	}
+	p.delayedSocketCount.Store(max(p.delayedSocketCount.Load(), int32(len(p.readySlots)+1)))
+}
+
+// TakeDelayedSocketCount returns the most sockets that have had unread input at one time since the last call, while
+// one of them was overdue. It is the sum over the pollers.
+func (g *Group) TakeDelayedSocketCount() (socketCount int) {
+	for _, poller := range g.pollers {
+		socketCount += int(poller.delayedSocketCount.Swap(0))
+	}
+	return socketCount
 }
 
 func (p *Poller) hasOverdueInput() bool { return len(p.readySlots) > 0 && p.now < p.overdueEndTime }

@@ -53,6 +53,8 @@ type Poller struct {
 	index int
 	// offloadTarget is set while the poller is behind with many sockets.
 	offloadTarget atomic.Pointer[writerLoop]
+	// delayedSocketCount is this poller's part of Group.TakeDelayedSocketCount.
+	delayedSocketCount atomic.Int32
 
 	mutex sync.Mutex
 	// notified lists the sockets that have work for the polling goroutine.

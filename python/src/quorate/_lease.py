@@ -12,6 +12,9 @@ from ._link import LEASE_SERVICE
 from ._ownership import Ownership
 from .errors import LeaseEndedError, QuorateError
 
+#: The part of a lease's extension that counts. The rest covers a slow local clock.
+_USED_EXTENSION_FRACTION = 0.9
+
 
 class Lease(Ownership):
     """The lease of a session. A Renewer renews it until its context ends."""
@@ -21,6 +24,8 @@ class Lease(Ownership):
     ) -> None:
         super().__init__(connection, cluster_context, grant.ttl, send_time)
         self.id: int = grant.lease_id
+        #: The seconds that the last renewal has promised beyond the TTL, because the cluster is overloaded.
+        self._extension = 0
         cluster_context.start_task(self._revoke_after_work())
 
     def prepare_renewal(self) -> None:
@@ -28,9 +33,18 @@ class Lease(Ownership):
 
     def record_renewal(self, response: coordination.RenewResponse, send_time: float) -> None:
         if response.ttl_seconds > 0:
-            self.extend_deadline(send_time)
+            self._extension = max(response.ttl_seconds - self.ttl, 0)
+            self.record_confirmation(response.loss_revision, send_time + _USED_EXTENSION_FRACTION * self._extension)
         else:
             self.report_end()
+
+    def record_confirmation(self, loss_revision: int, send_time: float) -> None:
+        """Count a successful renewal. send_time includes its extension."""
+        self.extend_deadline(send_time)
+
+    def get_time_until_renewal(self, renew_fraction: float) -> float:
+        """Return the seconds until renew_fraction of the TTL and its extension has passed since the last renewal."""
+        return self.get_time_until(renew_fraction) - (_USED_EXTENSION_FRACTION - renew_fraction) * self._extension
 
     def report_end(self) -> None:
         self.report_loss(LeaseEndedError("the lease expired or was revoked"))

@@ -92,11 +92,11 @@ class LockLease(Lease):
         if any(contender.is_waiting() for contender in self.contenders):
             self.connection.selector.request_search()
 
-    def record_renewal(self, response: coordination.RenewResponse, send_time: float) -> None:
+    def record_confirmation(self, loss_revision: int, send_time: float) -> None:
         """Extend each contender that is known to be intact at loss_revision. A listing decides for the others."""
-        super().record_renewal(response, send_time)
+        super().record_confirmation(loss_revision, send_time)
         for contender in self._list_settled_contenders():
-            if 0 < response.loss_revision <= contender.get_intact_revision():
+            if 0 < loss_revision <= contender.get_intact_revision():
                 contender.extend_deadline(send_time)
             else:
                 self.request_listing()

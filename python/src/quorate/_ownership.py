@@ -38,7 +38,7 @@ class Ownership(abc.ABC):
         self.connection = connection
         self.cluster_context = cluster_context
         self.ttl = ttl
-        #: When the last grant or renewal that counts for it was sent.
+        #: When the last grant or renewal that counts for it was sent, plus its extension by an overloaded cluster.
         self.send_time = send_time
         #: For this many seconds after STOP_FRACTION it is suspended, and a renewal can still resume it.
         self.max_suspension = 0.0

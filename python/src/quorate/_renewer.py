@@ -86,7 +86,7 @@ class Renewer:
             for ownership in list(self._ownerships):
                 if ownership.check_deadline() and not ownership.is_suspended:
                     delay = min(delay, ownership.get_time_until(STOP_FRACTION))
-            due_leases = [lease for lease in self._idle_leases if lease.get_time_until(RENEW_FRACTION) <= delay]
+            due_leases = [lease for lease in self._idle_leases if lease.get_time_until_renewal(RENEW_FRACTION) <= delay]
             for lease in sorted(due_leases, key=lambda lease: lease.send_time):
                 self._idle_leases.discard(lease)
                 context.start_task(self._renew_lease(lease))

@@ -10,6 +10,9 @@ import (
 const (
 	// expiryTolerance is how much available time may pass between a lease's deadline and its expiry.
 	expiryTolerance = 2 * time.Second
+	// These bounds of docs/leases.md apply only to a history in which a renewal was extended.
+	extensionFactor   = 3
+	maxExpiryDeferral = 20 * time.Second
 	// maxAvailableGap bounds both the latency and the spacing of writes that show that the cluster is available.
 	maxAvailableGap = 100 * time.Millisecond
 	// maxSlowWriteCredit is the most available time that a slower write shows.
@@ -29,7 +32,8 @@ func (l *Lease) findEndTime(changes keyChanges) (endTime time.Duration, hasEnded
 func checkEarlyExpiry(history *History, changes keyChanges, report reportFunc) {
 	for _, lease := range history.Leases {
 		endTime, _ := lease.findEndTime(changes)
-		if isRevoked := lease.RevokeTime != 0 && lease.RevokeTime <= endTime; !isRevoked && endTime < lease.RenewalStart+lease.TTL {
+		isRevoked := lease.RevokeTime != 0 && lease.RevokeTime <= endTime
+		if !isRevoked && endTime < max(lease.RenewalStart+lease.TTL, lease.ExtendedUntil) {
 			report("lease %+v had ended at %v", lease, endTime)
 		}
 	}
@@ -73,6 +77,7 @@ func measureAvailableTime(writes []*Operation, startTime time.Duration, endRevis
 // a lease, so only time in which writes committed counts. A slow machine therefore cannot fail the check.
 func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 	writes := listAvailabilityWrites(history)
+	hasOverload := slices.ContainsFunc(history.Leases, func(lease Lease) bool { return lease.ExtendedUntil != 0 })
 	for _, lease := range history.Leases {
 		if lease.HasUnknownRenewal || changes[lease.Key] == nil {
 			continue
@@ -86,6 +91,9 @@ func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 		if lease.IsProxied {
 			// The copy that a proxy left on a cut-off replica can commit at any time before the lease expires.
 			maxLifetime += lease.TTL
+		}
+		if hasOverload {
+			maxLifetime = extensionFactor*maxLifetime + maxExpiryDeferral
 		}
 		if availableTime > maxLifetime+expiryTolerance {
 			report("lease %+v existed until revision %d, for %v of available time after its last renewal", lease, endRevision, availableTime)

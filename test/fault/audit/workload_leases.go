@@ -116,6 +116,9 @@ func (o *leaseOwner) renewOnStream(ctx context.Context, target endpoint) error {
 				lease.NotFoundTime = o.recorder.ReadClock()
 			default:
 				lease.RenewalStart, lease.RenewalEnd = operation.Start, o.recorder.ReadClock()
+				if promised := time.Duration(response.TTL) * time.Second; promised > lease.TTL {
+					lease.ExtendedUntil = max(lease.ExtendedUntil, operation.Start+promised)
+				}
 			}
 		})
 		if err != nil || response.TTL <= 0 || !sleepFor(ctx, renewalInterval) {
