@@ -145,6 +145,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [request-limits](request-limits.md) | Flags that raise the limits of a request without changing how it applies |
 | [herds](herds.md) | Thousands of identical lists: finishing some, and sharing their response |
 | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
+| [leases-under-overload](leases-under-overload.md) | Extending leases and deferring expiry while servers are saturated |
+| [expiry-under-apply-lag](expiry-under-apply-lag.md) | Dead workers' leases expired late while apply lagged, or with many keys |
 | [renewal-collapse](renewal-collapse.md) | Why a million workers did not recover from a failover |
 | [call-pacing](call-pacing.md) | Many direct clients overload a link or a replica even at the smallest call window; pacing them was undone |
 

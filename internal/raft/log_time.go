@@ -9,6 +9,8 @@ const (
 	minTickInterval = 20 * time.Millisecond
 	// maxLogTimeStep bounds the log time that one entry can add, so that a pause is not charged to leases.
 	maxLogTimeStep = 250 * time.Millisecond
+	// maxChargedApplyLag is the longest lag of apply at which requests succeed. A longer one is an outage.
+	maxChargedApplyLag = 5 * time.Second
 )
 
 // stampLogTime returns the log time of a new entry. Each step is at most the real time since the previous
@@ -45,7 +47,12 @@ func (n *Node) computeNextLogTime() time.Duration {
 
 // areRenewalsStalled reports whether this leader or a majority cannot answer renewals, because it lacks a
 // quorum, a disk or the apply stage. Log time then stops, and each entry that is applied lets it advance again.
+// An apply stage that keeps its recent lag still answers renewals, and so is not stalled.
 func (n *Node) areRenewalsStalled() bool {
+	if n.now.Raw < n.applyLag.endTime {
+		return n.getLogTimeSpan(n.commitIndex, n.log.lastIndex) > n.getMaxUnappliedLogTime() ||
+			n.getLogTimeSpan(n.appliedIndex, n.commitIndex) > n.applyLag.duration+n.getMaxUnappliedLogTime()
+	}
 	membership, workingCount := n.log.getMembership(), n.log.getMembership().CountVoters()
 	for _, peer := range n.leader.peers {
 		if peer.isApplyStalled && n.isResponsive(peer) && membership.IsVoter(peer.id) {
@@ -57,8 +64,37 @@ func (n *Node) areRenewalsStalled() bool {
 
 // isStalledBefore reports whether the unapplied entries up to index span over half an election timeout of log time.
 func (n *Node) isStalledBefore(index uint64) bool {
-	appliedTime := n.log.getSlot(max(n.appliedIndex, n.log.baseIndex)).entry.LogTime
-	return n.log.getSlot(index).entry.LogTime-appliedTime > n.getMaxUnappliedLogTime()
+	return n.getLogTimeSpan(n.appliedIndex, index) > n.getMaxUnappliedLogTime()
+}
+
+func (n *Node) getLogTimeSpan(startIndex, endIndex uint64) time.Duration {
+	return n.log.getSlot(endIndex).entry.LogTime - n.log.getSlot(max(startIndex, n.log.baseIndex)).entry.LogTime
+}
+
+// applyLag measures the time from the commit of an entry until it is applied, for one entry at a time.
+// See journal/expiry-under-apply-lag.md.
+type applyLag struct {
+	// sampleIndex is 0, or was committed at sampleTime and is not yet applied.
+	sampleIndex uint64
+	sampleTime  time.Duration
+	// duration is the latest lag that has stopped log time. It counts as the usual lag until endTime.
+	duration time.Duration
+	endTime  time.Duration
+}
+
+func (n *Node) measureApplyLag() {
+	lag := &n.applyLag
+	if lag.sampleIndex != 0 && n.appliedIndex >= lag.sampleIndex {
+		lag.sampleIndex = 0
+		if duration := n.now.Raw - lag.sampleTime; duration > n.getMaxUnappliedLogTime() && duration <= maxChargedApplyLag {
+			lag.duration = duration
+			lag.endTime = n.now.Raw + 2*duration
+		}
+	}
+	if lag.sampleIndex == 0 && n.commitIndex > n.appliedIndex {
+		lag.sampleIndex = n.commitIndex
+		lag.sampleTime = n.now.Raw
+	}
 }
 
 func (n *Node) getMaxUnappliedLogTime() time.Duration {

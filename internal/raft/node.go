@@ -74,6 +74,7 @@ type Node struct {
 	isReplaced         bool
 	isShuttingDown     bool
 	isUpgrading        bool
+	applyLag           applyLag
 
 	log         memoryLog
 	commitBound CommitBound
@@ -312,6 +313,7 @@ func (n *Node) TakeCommittedEntries(entries []Entry) []Entry {
 // The driver must call it in every step: log time stops while the applied index does.
 func (n *Node) ReportApplied(index uint64) {
 	n.appliedIndex = max(n.appliedIndex, index)
+	n.measureApplyLag()
 	discardableIndex := min(n.appliedIndex, n.storage.issuedIndex)
 	retainedBytes := n.config.RetainedLogBytes
 	// Discard in steps, so that most calls do nothing.

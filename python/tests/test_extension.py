@@ -14,7 +14,7 @@ TTL = 6
 
 
 def report_overload(client: quorate.Client) -> None:
-    send_request(client, "/quorate.v2.Proxy/ReportOverload", pb.Empty(), pb.Empty)
+    send_request(client, "/quorate.v2.Proxy/ReportOverload", pb.Empty(), pb.HeaderResponse)
 
 
 def test_renewals_extend_lock_and_continue_early(deployment: Deployment) -> None:

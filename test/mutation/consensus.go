@@ -181,7 +181,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"stalled apply is charged to leases", "internal/raft/log_time.go",
-		"max(n.appliedIndex, n.log.baseIndex)", "n.commitIndex",
+		"n.getLogTimeSpan(n.appliedIndex, index)", "n.getLogTimeSpan(min(n.commitIndex, index), index)",
 		selectSchedule("StalledApplyIsNotChargedToLeases"),
 	},
 	{

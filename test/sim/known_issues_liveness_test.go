@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/replica"
 	"quorate/internal/testutil"
 )
 
@@ -55,27 +54,6 @@ func TestKnownIssueRecoveredMemberCountsAsEmptyAfterPowerLoss(t *testing.T) {
 		secondErased.restartWithDisk(s.newEmptyDisk())
 		s.candidates = nodes
 		s.waitUntil("an election", func() bool { return slices.ContainsFunc(nodes, (*node).isLeader) })
-	})
-}
-
-// Log time stops while the unapplied entries span half an election timeout, because renewals wait for apply too.
-func TestKnownIssueLeaseExpiresLateWhileApplyLags(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	const applyLag, ttlSeconds = 2 * time.Second, 10
-	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		lease := s.grantLease(nodes[0], ttlSeconds)
-		grantTime := s.now
-		for lease.endTime == 0 {
-			for _, n := range nodes {
-				n.stalledUntil[replica.StageApply] = s.now + applyLag
-			}
-			s.commitWrites(nodes[0], 1)
-		}
-		if lifetime := lease.endTime - grantTime; lifetime > lease.ttl+2*applyLag {
-			reportViolation(checkerExpiry, "a lease with the TTL %v lasted %v, although a write succeeded every %v",
-				lease.ttl, lifetime, applyLag)
-		}
 	})
 }
 

@@ -86,3 +86,40 @@ func TestLeaderWithStalledApplyHandsOver(t *testing.T) {
 		s.requireExpiryWithin(lease, s.config.electionTimeout)
 	})
 }
+
+func TestLeaseExpiresOnTimeWhileApplyLags(t *testing.T) {
+	t.Parallel()
+	const applyLag, ttlSeconds = 2 * time.Second, 10
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		lease := s.grantLease(nodes[0], ttlSeconds)
+		grantTime := s.now
+		for lease.endTime == 0 {
+			for _, n := range nodes {
+				n.stalledUntil[replica.StageApply] = s.now + applyLag
+			}
+			s.commitWrites(nodes[0], 1)
+		}
+		if lifetime := lease.endTime - grantTime; lifetime > lease.ttl+2*applyLag {
+			reportViolation(checkerExpiry, "a lease with the TTL %v lasted %v, although a write succeeded every %v",
+				lease.ttl, lifetime, applyLag)
+		}
+	})
+}
+
+func TestStallAfterLagOfApplyIsChargedOnlyUpToThatLag(t *testing.T) {
+	t.Parallel()
+	const applyLag, stallDuration = time.Second, 10 * time.Second
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		lease := s.grantLease(nodes[0], 4)
+		for _, n := range nodes {
+			n.stalledUntil[replica.StageApply] = s.now + applyLag
+		}
+		s.commitWrites(nodes[0], 1)
+		for _, n := range nodes {
+			n.stalledUntil[replica.StageApply] = s.now + stallDuration
+		}
+		if s.runFor(stallDuration + applyLag); lease.endTime != 0 {
+			reportViolation(checkerExpiry, "lease %d ended while no renewal could be answered", lease.id)
+		}
+	})
+}

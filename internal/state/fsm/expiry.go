@@ -17,6 +17,8 @@ const (
 	minBacklogDelay = 500 * time.Millisecond
 	// From version 4, a lease is large once its keys have had this cost, as 128 have. If it is that late, it waits for all other due leases.
 	minLargeLeaseCost Cost = 512
+	// largeExpiryTimePerCost applies to a large lease from version 6. Its keys share one revision, and are deleted in order.
+	largeExpiryTimePerCost = expiryTimePerCost / 2
 )
 
 func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
@@ -34,7 +36,11 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		if expired == nil {
 			return
 		}
-		m.costBuckets.expiry += time.Duration(m.expireLease(expired)) * expiryTimePerCost
+		timePerCost := expiryTimePerCost
+		if m.GetVersion() >= VersionTenures && m.leases.IsLarge(expired) {
+			timePerCost = largeExpiryTimePerCost
+		}
+		m.costBuckets.expiry += time.Duration(m.expireLease(expired)) * timePerCost
 		if m.expiryObserver != nil && !m.expiryObserver() {
 			return
 		}

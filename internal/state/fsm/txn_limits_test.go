@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/testutil"
 )
 
 func newNewestMachine(t *testing.T) *testMachine {
@@ -94,8 +93,10 @@ func TestUndecidedQuotaRefusesAsOverload(t *testing.T) {
 }
 
 func TestSmallLeaseExpiresBeforeBacklogOfLargeLeases(t *testing.T) {
-	if _, isFound, _ := expireBehindLargeLeases(t).store.GetLatest([]byte("lock")); isFound {
-		t.Error("a lease with one key exists 2 s after its deadline")
+	m := expireBehindLargeLeases(t, time.Second)
+	if _, isFound, _ := m.store.GetLatest([]byte("lock")); isFound || m.leases.GetCount() == 0 {
+		t.Errorf("1 s after their deadline, %d leases exist and isFound is %t for the one with one key, expected only large leases",
+			m.leases.GetCount(), isFound)
 	}
 }
 
@@ -116,18 +117,17 @@ func TestExpiryDuringDeletionReadsOnlyLeasesThatItRemoves(t *testing.T) {
 	}
 }
 
-// Expiry deletes about 625,000 keys a second.
-func TestKnownIssueLeasesWithMillionsOfKeysExpireLate(t *testing.T) {
-	testutil.ExpectFailure(t)
-	if leaseCount := expireBehindLargeLeases(t).leases.GetCount(); leaseCount > 0 {
+// Expiry deletes about 1,250,000 keys of large leases a second.
+func TestLeasesWithMillionsOfKeysExpireWithinSeconds(t *testing.T) {
+	if leaseCount := expireBehindLargeLeases(t, 2*time.Second).leases.GetCount(); leaseCount > 0 {
 		t.Errorf("%d leases exist 2 s after their deadline", leaseCount)
 	}
 }
 
-// expireBehindLargeLeases returns a machine 2 s after the common deadline of 30 full leases and the lease of the key "lock".
-func expireBehindLargeLeases(t *testing.T) *testMachine {
+// expireBehindLargeLeases returns a machine maxDelay after the common deadline of 30 full leases and the lease of the key "lock".
+func expireBehindLargeLeases(t *testing.T, maxDelay time.Duration) *testMachine {
 	t.Parallel()
-	const largeLeaseCount, ttl, maxDelay = 30, time.Second, 2 * time.Second
+	const largeLeaseCount, ttl = 30, time.Second
 	m := newNewestMachine(t)
 	for id := int64(1); id <= largeLeaseCount; id++ {
 		m.applyRequest(&pb.LeaseGrantRequest{ID: id, TTL: int64(ttl.Seconds())})
