@@ -33,6 +33,7 @@ type clusterConfig struct {
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool
 	initialVersion             fsm.Version
+	hasOverload                bool
 	// timerResolution bounds the time between consensus steps. The default is several times that of a real replica.
 	timerResolution time.Duration
 	// hasLargeValues makes values long and incompressible, so that snapshots link WAL segments.

@@ -61,8 +61,8 @@ func (n *node) submitGrant(ttlSeconds int64, onReady func(*leaseRecord)) {
 	})
 }
 
-func (n *node) submitRenewal(lease *leaseRecord) *operation {
-	return n.submitCommand(fmt.Sprint("renew lease ", lease.id), command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: lease.id}, func(o *operation) {
+func (n *node) submitRenewal(lease *leaseRecord) {
+	n.submitCommand(fmt.Sprint("renew lease ", lease.id), command.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: lease.id}, func(o *operation) {
 		var response pb.LeaseKeepAliveResponse
 		o.decodeResponse(&response)
 		if response.GetTTL() > 0 {
@@ -79,8 +79,11 @@ func (n *node) submitRevoke(lease *leaseRecord) {
 }
 
 // scheduleOverloadReports makes a random replica report overload at random times until endTime.
-// Some gaps exceed fsm.OverloadDuration.
+// Some gaps exceed fsm.OverloadDuration. It does nothing without clusterConfig.hasOverload.
 func (c *cluster) scheduleOverloadReports(endTime time.Duration) {
+	if !c.config.hasOverload {
+		return
+	}
 	c.scheduleAfter(c.drawDuration(drawElement(c.random, time.Second, 2*fsm.OverloadDuration)), func() {
 		if c.now >= endTime {
 			return

@@ -65,6 +65,10 @@ func drawValuePadding(random *rand.Rand) string {
 	return string(padding)
 }
 
+func (c *clusterConfig) selectsLockClients(seed uint64) bool {
+	return (seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed) || (c.hasOverload && seed%2 == 1)
+}
+
 // runSeed simulates a workload under random faults and then the recovery. It returns the first violation.
 func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -94,8 +98,8 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.useLeaderLease = false
 		config.hasReplacements = seed%2 == 1
 	}
-	hasOverload := seed >= firstOverloadSeed && seed < firstSpeculationSeed
-	hasLockClients := (seed >= firstCoordinationSeed && seed < firstStreamedReplaySeed) || (hasOverload && seed%2 == 1)
+	config.hasOverload = seed >= firstOverloadSeed && seed < firstSpeculationSeed
+	hasLockClients := config.selectsLockClients(seed)
 	if hasLockClients {
 		config.initialVersion = drawElement(random, fsm.VersionContenders, fsm.NewestVersion, fsm.NewestVersion, fsm.NewestVersion)
 		config.hasBatches = seed%8 == 0
@@ -123,9 +127,7 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 			faults.resizeCluster(drawElement(random, 1, 2))
 			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
 		}
-		if hasOverload {
-			c.scheduleOverloadReports(c.now + duration)
-		}
+		c.scheduleOverloadReports(c.now + duration)
 		finishLockClients := func() {}
 		if hasLockClients {
 			finishLockClients = c.startLockClients(lockWarmupDuration + duration)

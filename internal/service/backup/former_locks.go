@@ -13,7 +13,7 @@ import (
 
 const (
 	// minRestoreDelay covers the usual TTLs of holders that started after the backup, and every extension of a lease.
-	minRestoreDelay = max(30, lease.MaxExtendedTTLSeconds) * time.Second
+	minRestoreDelay = max(30*time.Second, lease.MaxExtendedTTLSeconds*time.Second)
 	// maxDefaultRestoreDelay keeps one lease with a long TTL from prolonging an outage, unless the operator decides so.
 	maxDefaultRestoreDelay = 5 * time.Minute
 )
