@@ -447,6 +447,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [listing-page-token](listing-page-token.md) | Page tokens revealed the keys of unreadable locks |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
 | [password-proof](password-proof.md) | A restart ended the sessions of password users |
+| [session-shares](session-shares.md) | One or two users took all write sessions |
 | [peer-user-check](peer-user-check.md) | The user check of a plaintext peer port failed open |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
 | [receipt-after-rotation](receipt-after-rotation.md) | After `revoke tokens`, a proxy left the key of a failed waiter |

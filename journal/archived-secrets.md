@@ -24,10 +24,17 @@ Each stream caches its verified secrets, which keeps the hash and the table's lo
 In a microbenchmark on a shared machine, a hit among 128 sessions took 13 to 14 ns and a hash 100 to 107 ns. The effect on a whole run was not measured.
 `Join` carries the process's secret, as `Leave` does, and the proposer replaces it.
 
+## The hashes of the packages' secrets had no salt
+
+A reader (a model) of this journal listed it. Apply chooses the ID of [a package's session](numbered-client-writes.md) after the proposer has hashed its secret, so the ID could not be the salt.
+With a full table, one search found some secret in about 2^49 hashes. With auth, that could fail one write of another user.
+
+From cluster version 6 the proposer draws a salt of 21 bits, and apply puts it into the highest bits of the ID. Any replica still hashes a write's secret without the table or a barrier,
+the packages do not change, and an earlier ID means the salt 0. Among 65,536 sessions, a salt is shared by a few at most, so a search takes about 2^62 hashes. Each write takes 3 more bytes of log.
+A salt in the table, as for proxies, was not built: a follower would need a barrier for the first write of each session. `TestLogHoldsSaltedHashOfClientSecret` shows it.
+
 ## What remains
 
 - Replicas of 0.4 log the secret, so cluster version 4 has no protection. The finalization ends all sessions, and each proxy registers again.
   A write that it had sent twice by then has an unknown outcome.
-- The hashes of [the packages' sessions](numbered-client-writes.md) have no salt, because apply chooses their IDs after the proposer has hashed the secret.
-  With a full table, one search finds some secret in about 2^49 hashes. With auth, that can fail one write of another user, but cannot fake its success.
 - A proxy that repeats a registration across the finalization keeps a secret that the first copy may have logged, until that session ends.

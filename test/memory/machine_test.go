@@ -81,13 +81,14 @@ func (w *machineWriter) callLock(name []byte, leaseID int64) (err error) {
 }
 
 func (w *machineWriter) putInNewSession(request *pb.PutRequest) error {
-	write := testutil.RequireResult(w.PrepareClientSession(nil))(w.t)
+	write := testutil.RequireResult(w.PrepareClientSession(nil, 1))(w.t)
 	var opened writesessionpb.OpenWriteSessionResponse
 	testutil.RequireNoError(w.t, w.applyRequest(nil, write.Kind, write.Request, &opened))
 	if opened.SessionId == 0 {
 		return errKindLimit
 	}
-	number := wire.WriteNumber{SessionID: opened.SessionId, Secret: session.HashClientSecret(0)}
+	storedSecret := session.HashClientSecret(session.GetSalt(opened.SessionId), 0)
+	number := wire.WriteNumber{SessionID: opened.SessionId, Secret: storedSecret}
 	return w.applyRequest(command.AppendWriteNumber(nil, number), command.KindPut, w.encodeRequest(request), nil)
 }
 

@@ -35,6 +35,7 @@ var version6Scenarios = []applyScenario{
 	{"overload", (*logRecorder).applyOverloadScenario},
 	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},
 	{"waiters of one name before a mutex", (*logRecorder).applyDeadlockedWaiterScenario},
+	{"full session pools", (*logRecorder).applySessionPoolScenario},
 }
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the apply digests of unreleased cluster versions")

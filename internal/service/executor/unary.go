@@ -138,7 +138,7 @@ func (e *Executor) startLargeRead(
 func (e *Executor) startUnaryCommand(flushQueue *rpc.FlushQueue, c *pendingCommand, write checkedWrite) {
 	if text := c.call.GetMetadata(wire.WriteNumberMetadataKey); text != "" {
 		c.Number = wire.ParseWriteNumber(text)
-		c.storedSecret = session.HashClientSecret(c.Number.Secret)
+		c.storedSecret = session.HashClientSecret(session.GetSalt(c.Number.SessionID), c.Number.Secret)
 		if !session.IsClientID(c.Number.SessionID) {
 			c.call.Fail(flushQueue, errInvalidWriteNumber)
 			return

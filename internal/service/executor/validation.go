@@ -40,7 +40,7 @@ func (e *Executor) checkWrite(kind command.Kind, message []byte) (write fsm.Writ
 	case command.KindCompact:
 		write, err = fsm.PrepareCompaction(message)
 	case command.KindOpenClientSession:
-		write, err = e.node.Machine.PrepareClientSession(message)
+		write, err = e.node.Machine.PrepareClientSession(message, rand.Uint32())
 	case command.KindLeaseRenew:
 		_, err = wire.DecodeInt(message, wire.LeaseIDField)
 	default:

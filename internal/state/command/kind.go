@@ -55,7 +55,7 @@ const (
 	KindArrive                            // coordinationpb.ArriveRequest
 	KindAdd                               // coordinationpb.AddRequest
 	KindUpdateBinding                     // bindingpb.UpdateBindingRequest
-	KindOpenClientSession                 // the hashed secret (8 bytes); the response is a writesessionpb.OpenWriteSessionResponse
+	KindOpenClientSession                 // the hashed secret (8 bytes) and its salt (4 or 0); the response is a writesessionpb.OpenWriteSessionResponse
 	KindSetMemoryLimits                   // fsm.MemoryLimits, from the leader, without a caller. It needs cluster version 6
 	KindReportOverload                    // empty, from a replica, without a caller. It needs cluster version 6
 	kindEnd

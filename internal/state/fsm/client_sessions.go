@@ -11,10 +11,10 @@ import (
 	"quorate/internal/wire/writesessionpb"
 )
 
-const secretBytes = 8
+const secretBytes, saltBytes = 8, 4
 
-// PrepareClientSession is PreparePut for a writesessionpb.OpenWriteSessionRequest.
-func (m *Machine) PrepareClientSession(message []byte) (Write, error) {
+// PrepareClientSession is PreparePut for a writesessionpb.OpenWriteSessionRequest. randomBits selects the salt.
+func (m *Machine) PrepareClientSession(message []byte, randomBits uint32) (Write, error) {
 	if m.GetVersion() < VersionCoordination {
 		return Write{}, ErrUpgradeNotFinalized
 	}
@@ -22,18 +22,36 @@ func (m *Machine) PrepareClientSession(message []byte) (Write, error) {
 	if proto.Unmarshal(message, &request) != nil {
 		return Write{}, wire.ErrMalformed
 	}
-	storedSecret := session.HashClientSecret(request.Secret)
-	return Write{Kind: command.KindOpenClientSession, Request: binary.LittleEndian.AppendUint64(nil, storedSecret)}, nil
+	var salt uint32
+	var encodedSalt []byte
+	if m.GetVersion() >= VersionTenures {
+		salt = randomBits % session.SaltCount
+		encodedSalt = binary.LittleEndian.AppendUint32(nil, salt)
+	}
+	storedSecret := binary.LittleEndian.AppendUint64(nil, session.HashClientSecret(salt, request.Secret))
+	return Write{Kind: command.KindOpenClientSession, Request: append(storedSecret, encodedSalt...)}, nil
 }
 
-func (m *Machine) applyOpenClientSession(request []byte) error {
-	if m.GetVersion() < VersionCoordination {
+// applyOpenClientSession takes the hashed secret, and from cluster version 6 its salt. A replica that had not applied
+// that version yet has used the salt 0 and omitted it.
+func (m *Machine) applyOpenClientSession(userName string, request []byte) error {
+	version := m.GetVersion()
+	if version < VersionCoordination {
 		return ErrUpgradeNotFinalized
 	}
-	if len(request) != secretBytes {
+	var salt uint32
+	if version >= VersionTenures && len(request) == secretBytes+saltBytes {
+		salt = binary.LittleEndian.Uint32(request[secretBytes:]) % session.SaltCount
+	} else if len(request) != secretBytes {
 		return wire.ErrMalformed
 	}
-	id := m.sessions.OpenClientSession(binary.LittleEndian.Uint64(request), m.GetLogTime())
+	storedSecret := binary.LittleEndian.Uint64(request)
+	var id uint64
+	if version >= VersionTenures {
+		id = m.sessions.OpenUserSession(salt, storedSecret, userName, m.GetLogTime())
+	} else {
+		id = m.sessions.OpenClientSession(storedSecret, m.GetLogTime())
+	}
 	m.executor.response = wire.AppendInt(m.executor.response, writesessionpb.SessionIDField, int64(id))
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil

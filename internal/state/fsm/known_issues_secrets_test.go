@@ -1,18 +1,14 @@
 package fsm
 
 import (
-	"bytes"
 	"encoding/binary"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
-	"quorate/internal/wire/writesessionpb"
 )
 
 const testSessionSecret = 0x0123456789abcdef
@@ -50,18 +46,6 @@ func TestKnownIssueRegistrationRepeatedAcrossFinalizationKeepsLoggedSecret(t *te
 	sessionID, _ := m.registerProxy()
 	if _, isValid := m.VerifySessionSecret(wire.WriteNumber{SessionID: sessionID, Secret: loggedSecret}); isValid {
 		t.Error("a secret that was logged before the finalization is valid for a session after it")
-	}
-}
-
-// Without a salt, one search for a secret of 64 bits covers all sessions.
-func TestKnownIssueLogHoldsUnsaltedHashOfClientSecret(t *testing.T) {
-	testutil.ExpectFailure(t)
-	m := newNewestMachine(t)
-	request := testutil.RequireResult(proto.Marshal(&writesessionpb.OpenWriteSessionRequest{Secret: testSessionSecret}))(t)
-	first := testutil.RequireResult(m.PrepareClientSession(request))(t)
-	second := testutil.RequireResult(m.PrepareClientSession(request))(t)
-	if bytes.Equal(first.Request, second.Request) {
-		t.Errorf("two sessions with one secret both have %x in the log, expected different hashes", first.Request)
 	}
 }
 

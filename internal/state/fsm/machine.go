@@ -354,7 +354,7 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	case command.KindExtendToken:
 		return m.applyTokenExtension(c.GetIdentity(), c.Request)
 	case command.KindOpenClientSession:
-		return m.applyOpenClientSession(c.Request)
+		return m.applyOpenClientSession(string(c.Name), c.Request)
 	case command.KindRegisterSession:
 		return m.applyRegistration(string(c.Name), c.Request)
 	}

@@ -149,6 +149,7 @@ func (m *Machine) applyRegistration(userName string, request []byte) error {
 		id = m.sessions.Register(decoded.SocketName, decoded.Secret, userName, m.GetLogTime())
 	default:
 		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID, KeepsFormerName: m.GetVersion() >= VersionContenders}
+		run.MayEvict = m.GetVersion() >= VersionTenures
 		id = m.sessions.RegisterRun(run, decoded.Secret, userName, m.GetLogTime())
 	}
 	m.executor.response = binary.AppendUvarint(m.executor.response, id)

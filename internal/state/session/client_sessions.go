@@ -1,32 +1,59 @@
 package session
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // These constants are part of the log format.
 const (
-	// MaxClientSessions is separate from the limits of proxies, so that clients cannot take a proxy's session.
-	MaxClientSessions = 1 << 15
-	// A new session replaces one that has had no write for minEvictedIdleTime, among maxProbedIndexes candidates.
+	// MaxClientSessions is the limit of one user, and before cluster version 6 that of all users together.
+	// It is separate from the limits of proxies, so that clients cannot take a proxy's session.
+	MaxClientSessions = MaxSessionsPerUser
+	// At a limit, a new session replaces one that has had no write for minEvictedIdleTime.
 	// So short-lived clients do not fill the table, and too many busy ones do not keep replacing each other.
 	minEvictedIdleTime = time.Minute
-	maxProbedIndexes   = 8
-	// clientIDFlag is set in the ID of a client's session.
+	// clientIDFlag is set in the ID of a client's session. The bits from saltShift on are the salt of its secret, so a
+	// replica hashes a write's secret without the table. They are 0 before cluster version 6.
 	clientIDFlag = 1 << 41
+	saltShift    = 42
+	// SaltCount is the number of salts. It keeps an ID within an int64.
+	SaltCount = 1 << 21
 )
 
-// IsClientID reports whether id is a result of OpenClientSession. Such a session has one write at a time. Its sequences
+// IsClientID reports whether id is that of a client's session. Such a session has one write at a time. Its sequences
 // may have gaps, so a write that the client has given up needs no no-op, and the next write stops its late copies.
 func IsClientID(id uint64) bool { return id&clientIDFlag != 0 }
 
-// HashClientSecret is HashSecret for the session of a client.
-func HashClientSecret(secret uint64) uint64 { return HashSecret(Name{}, secret) }
+// GetSalt returns the salt in the ID of a client's session.
+func GetSalt(id uint64) uint32 { return uint32(id >> saltShift) }
 
-// OpenClientSession returns the ID of a new session, or 0 if it finds no index in Table.clientSessions.
+// HashClientSecret is HashSecret for the session of a client.
+func HashClientSecret(salt uint32, secret uint64) uint64 {
+	var name Name
+	binary.LittleEndian.PutUint32(name[:], salt)
+	return HashSecret(name, secret)
+}
+
+// OpenUserSession returns the ID of a new session for a client of userName, or 0 at a limit. It needs cluster version 6.
+// salt is below SaltCount.
+func (t *Table) OpenUserSession(salt uint32, secret uint64, userName string, logTime time.Duration) (id uint64) {
+	if !t.makeRoom(t.clients, userName, minEvictedIdleTime, logTime) {
+		return 0
+	}
+	t.lastID++
+	id = uint64(salt)<<saltShift | clientIDFlag | t.lastID
+	t.addSession(&Session{id: id, secret: secret, lastUseTime: logTime}, userName)
+	return id
+}
+
+// OpenClientSession is OpenUserSession for cluster version 5, where all sessions belong to the anonymous user, and no
+// two have the same index.
 func (t *Table) OpenClientSession(secret uint64, logTime time.Duration) (id uint64) {
 	for range maxProbedIndexes {
 		t.lastID++
 		id = clientIDFlag | t.lastID
-		if previous := t.clientSessions[getClientIndex(id)]; previous != nil {
+		if previous := t.findByClientIndex(id); previous != nil {
 			if logTime-previous.lastUseTime < minEvictedIdleTime {
 				continue
 			}
@@ -38,6 +65,18 @@ func (t *Table) OpenClientSession(secret uint64, logTime time.Duration) (id uint
 	return 0
 }
 
+// findByClientIndex returns the anonymous user's session that has the index of id, or nil.
+func (t *Table) findByClientIndex(id uint64) *Session {
+	anonymous := t.clients.accounts[""]
+	if anonymous == nil {
+		return nil
+	}
+	if nextID := anonymous.listIDs(id, 1)[0]; getClientIndex(nextID) == getClientIndex(id) {
+		return t.findByID(nextID)
+	}
+	return nil
+}
+
 // SkipToSequence makes sequence the next one of s, if s is a client's session and has not reached it.
 func (t *Table) SkipToSequence(s *Session, sequence uint64) {
 	if next := s.GetNextSequence(); IsClientID(s.id) && sequence > next {
@@ -47,4 +86,4 @@ func (t *Table) SkipToSequence(s *Session, sequence uint64) {
 	}
 }
 
-func getClientIndex(id uint64) uint64 { return id % MaxClientSessions }
+func getClientIndex(id uint64) uint64 { return id % (1 << indexBits) }

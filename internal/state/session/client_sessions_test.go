@@ -28,8 +28,8 @@ func TestClientSessionSkipsSequencesAndSurvivesRestore(t *testing.T) {
 		t.Errorf("the next sequence is %d, expected 6 and only the outcome of 5", s.GetNextSequence())
 	}
 	restored.ExpireSessions(0, IdleTimeout)
-	if restored.GetHash() != 0 || restored.clientAccount.outcomeBytes != 0 || len(restored.clientSessions) != 0 {
-		t.Errorf("the expired session left the hash %x and %d bytes", restored.GetHash(), restored.clientAccount.outcomeBytes)
+	if restored.GetHash() != 0 || restored.GetBytes() != 0 {
+		t.Errorf("the expired session left the hash %x and %d bytes", restored.GetHash(), restored.GetBytes())
 	}
 }
 

@@ -32,4 +32,9 @@
 //
 // A client package that is connected to a replica opens one session for each concurrent write, as package
 // writesessionpb describes. These sessions have their own limits, no name and no order among each other.
+//
+// # Limits
+//
+// Proxies and clients have one pool each. From cluster version 6, a user gets at most half of a pool, and in a full one
+// the user with the most sessions loses one to a user with fewer.
 package session

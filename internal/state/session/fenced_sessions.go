@@ -9,8 +9,8 @@ import (
 // maxFencedSessions bounds Table.fencedSessions. A living proxy needs its element only until it has sent its writes again.
 const maxFencedSessions = 1024
 
-// fencedSession is where AdmitWriter ended a session. Its proxy may still run, because two proxies of one machine can
-// share a name. Like the outcomes, this is a cache that influences no command, and a snapshot omits it.
+// fencedSession is where AdmitWriter or an eviction ended a session. Its proxy may still run: two proxies of one machine
+// can share a name. Like the outcomes, this is a cache that influences no command, and a snapshot omits it.
 type fencedSession struct {
 	id, storedSecret, nextSequence uint64
 	name                           Name

@@ -61,14 +61,21 @@ type Run struct {
 	FirstID uint64
 	// KeepsFormerName makes every writer fence the sessions of FormerName, and not only the one who registers. It needs cluster version 4.
 	KeepsFormerName bool
+	// MayEvict lets the registration replace a session of another user in a full table. It needs cluster version 6.
+	MayEvict bool
 }
 
-// RegisterRun is Register from cluster version 3. It ends no session, but fences those that precede run against the writes of userName.
+// RegisterRun is Register from cluster version 3. It ends no session of the same name, but fences those
+// that precede run against the writes of userName.
 func (t *Table) RegisterRun(run Run, secret uint64, userName string, logTime time.Duration) (id uint64) {
-	earlierGroups := []*group{t.groups[run.Name], t.groups[run.FormerName]}
 	if repeated := t.findRegistration(run.Name, registration{secret, userName}); repeated != nil {
 		return repeated.id
 	}
+	if run.MayEvict && !t.makeRoom(t.proxies, userName, IdleTimeout, logTime) {
+		return 0
+	}
+	// An eviction can delete one of these groups.
+	earlierGroups := []*group{t.groups[run.Name], t.groups[run.FormerName]}
 	if id = t.createSession(run.Name, secret, userName, logTime); id == 0 {
 		return 0
 	}

@@ -15,12 +15,13 @@ const (
 	MaxOutcomeBytes = 8 << 10
 	// MaxRaisedOutcomeBytes is the later limit. It holds the responses of wire.MaxRaisedTxnOperations writes.
 	MaxRaisedOutcomeBytes = 256 << 10
-	// A session's buffer grows while it, its user and the table are below their limits, and always up to
-	// guaranteedSessionBytes. A buffer that cannot grow drops its oldest outcomes.
+	// A session's buffer always grows up to guaranteedSessionBytes. Beyond that and up to maxSessionBytes, it grows while
+	// its user has fewer of the pool's bytes than are still free. So one user gets at most maxUserBytes, and each leaves
+	// room for the next. A buffer that cannot grow drops its oldest outcomes.
 	guaranteedSessionBytes = 512
 	maxSessionBytes        = 2 << 20
-	maxUserBytes           = 32 << 20
-	maxTableBytes          = 64 << 20
+	maxPoolBytes           = 64 << 20
+	maxUserBytes           = maxPoolBytes / 2
 	// Above 1/shrinkDivisor of a limit, a buffer shrinks as soon as its outcomes are acknowledged. Its session may stay idle afterwards.
 	shrinkDivisor = 8
 	// Below that, a buffer of up to maxKeptSessionBytes does not shrink, because the next burst would grow it again.
@@ -122,14 +123,15 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 	log.firstIndex = len(log.offsets) - int(min(log.getCount(), number.Sequence-number.FirstUnanswered))
 	requiredBytes, previousBytes := protowire.SizeBytes(len(outcome)), cap(log.data)
 	hasRoom := len(log.data)+requiredBytes <= previousBytes
-	isNearLimit := s.account.outcomeBytes >= maxUserBytes/shrinkDivisor || t.outcomeBytes >= maxTableBytes/shrinkDivisor
+	poolBytes := t.getPool(s.id).sharedBytes
+	isNearLimit := s.account.sharedBytes >= maxUserBytes/shrinkDivisor || poolBytes >= maxPoolBytes/shrinkDivisor
 	if !hasRoom || (isNearLimit && log.isOversized(len(log.getRetainedData())+requiredBytes)) {
 		maxBytes := maxSessionBytes
-		if s.account.outcomeBytes >= maxUserBytes || t.outcomeBytes >= maxTableBytes {
+		if s.account.sharedBytes >= maxPoolBytes-poolBytes {
 			maxBytes = max(previousBytes, guaranteedSessionBytes)
 		}
 		hasRoom = log.reserveBytes(requiredBytes, maxBytes, isNearLimit, t.ShouldPreserve)
-		t.chargeOutcomes(s, cap(log.data)-previousBytes)
+		t.chargeOutcomes(s, previousBytes, cap(log.data))
 	}
 	if hasRoom {
 		log.offsets, log.data = append(log.offsets, uint32(len(log.data))), protowire.AppendBytes(log.data, outcome)
@@ -139,11 +141,12 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 	t.hash += s.secret
 }
 
-func (t *Table) chargeOutcomes(s *Session, byteCount int) {
-	s.account.outcomeBytes += byteCount
-	if !IsClientID(s.id) {
-		t.outcomeBytes += byteCount
-	}
+// chargeOutcomes records a change of the capacity of the buffer of s.
+func (t *Table) chargeOutcomes(s *Session, previousBytes, currentBytes int) {
+	t.outcomeBytes += currentBytes - previousBytes
+	addedBytes := max(currentBytes, guaranteedSessionBytes) - max(previousBytes, guaranteedSessionBytes)
+	s.account.sharedBytes += addedBytes
+	t.getPool(s.id).sharedBytes += addedBytes
 }
 
 // FindOutcome returns the outcome of an executed sequence, or nil if it was dropped. It is valid until RecordOutcome.

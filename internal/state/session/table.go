@@ -18,9 +18,6 @@ import (
 
 // These constants are part of the log format.
 const (
-	// MaxSessions and MaxSessionsPerUser limit the registrations.
-	MaxSessions        = 1 << 16
-	MaxSessionsPerUser = MaxSessions / 2
 	// IdleTimeout of log time without a write ends a session, at the next multiple of expiryInterval.
 	IdleTimeout    = 10 * time.Minute
 	expiryInterval = time.Minute
@@ -28,12 +25,6 @@ const (
 
 // Name identifies a proxy across its restarts.
 type Name [16]byte
-
-// account is the usage of one user's sessions.
-type account struct {
-	userName                   string
-	sessionCount, outcomeBytes int
-}
 
 // Session is the state of one proxy's writes, or of one writer of a client.
 type Session struct {
@@ -58,18 +49,15 @@ type Table struct {
 	ShouldPreserve func(outcome []byte) bool
 
 	// mutex guards the changes of sessions and indexesByID against HasSession and HasApplied.
-	mutex        sync.RWMutex
-	sessions     []*Session
-	indexesByID  *slotindex.Index
-	groups       map[Name]*group
-	accounts     map[string]*account
-	lastID       uint64
-	outcomeBytes int
-	// clientSessions holds the sessions of clients, by getClientIndex. They share clientAccount, belong to no group,
-	// and do not count in outcomeBytes.
-	clientSessions map[uint64]*Session
-	clientAccount  account
-	// fencedSessions has the latest sessions that AdmitWriter has ended. mutex guards it.
+	mutex       sync.RWMutex
+	sessions    []*Session
+	indexesByID *slotindex.Index
+	groups      map[Name]*group
+	lastID      uint64
+	// The sessions of clients belong to no group.
+	proxies, clients *pool
+	outcomeBytes     int
+	// fencedSessions has the latest sessions that AdmitWriter or an eviction has ended. mutex guards it.
 	fencedSessions []fencedSession
 	// hash is the sum of secret × (nextSequence + 1) + id over the sessions, and of all fences.
 	hash uint64
@@ -77,12 +65,11 @@ type Table struct {
 
 // NewTable returns a Table without sessions.
 func NewTable() *Table {
-	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, accounts: map[string]*account{},
-		clientSessions: map[uint64]*Session{}}
+	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, proxies: newPool(), clients: newPool()}
 }
 
 func (t *Table) createSession(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
-	if owner := t.accounts[userName]; len(t.sessions)-len(t.clientSessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
+	if !t.proxies.hasRoom(userName) {
 		return 0
 	}
 	t.lastID++
@@ -91,13 +78,11 @@ func (t *Table) createSession(name Name, secret uint64, userName string, logTime
 }
 
 func (t *Table) addSession(s *Session, userName string) {
-	if IsClientID(s.id) {
-		s.account = &t.clientAccount
-		t.clientSessions[getClientIndex(s.id)] = s
-	} else {
-		t.addToAccountAndGroup(s, userName)
+	t.getPool(s.id).addSession(s, userName)
+	if !IsClientID(s.id) {
+		t.addToGroup(s)
 	}
-	t.chargeOutcomes(s, cap(s.outcomes.data))
+	t.chargeOutcomes(s, 0, cap(s.outcomes.data))
 	t.hash += s.secret*(s.nextSequence.Load()+1) + s.id
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -105,12 +90,7 @@ func (t *Table) addSession(s *Session, userName string) {
 	t.sessions = append(t.sessions, s)
 }
 
-func (t *Table) addToAccountAndGroup(s *Session, userName string) {
-	if s.account = t.accounts[userName]; s.account == nil {
-		s.account = &account{userName: userName}
-		t.accounts[userName] = s.account
-	}
-	s.account.sessionCount++
+func (t *Table) addToGroup(s *Session) {
 	g := t.groups[s.name]
 	if g == nil {
 		g = &group{sessions: map[registration]*Session{}}
@@ -119,10 +99,7 @@ func (t *Table) addToAccountAndGroup(s *Session, userName string) {
 	g.sessions[s.getRegistration()], s.hasFences = s, g.fences != nil
 }
 
-func (t *Table) removeFromAccountAndGroup(s *Session) {
-	if s.account.sessionCount--; s.account.sessionCount == 0 {
-		delete(t.accounts, s.account.userName)
-	}
+func (t *Table) removeFromGroup(s *Session) {
 	siblings := t.groups[s.name].sessions
 	if delete(siblings, s.getRegistration()); len(siblings) == 0 {
 		for _, fence := range t.groups[s.name].fences {
@@ -133,12 +110,11 @@ func (t *Table) removeFromAccountAndGroup(s *Session) {
 }
 
 func (t *Table) removeSession(s *Session) {
-	if IsClientID(s.id) {
-		delete(t.clientSessions, getClientIndex(s.id))
-	} else {
-		t.removeFromAccountAndGroup(s)
+	t.getPool(s.id).removeSession(s)
+	if !IsClientID(s.id) {
+		t.removeFromGroup(s)
 	}
-	t.chargeOutcomes(s, -cap(s.outcomes.data))
+	t.chargeOutcomes(s, cap(s.outcomes.data), 0)
 	t.hash -= s.secret*(s.nextSequence.Load()+1) + s.id
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -259,10 +235,8 @@ func (t *Table) Restore(data []byte) error {
 		userName := string(scanner.ReadBytes())
 		var isValid bool
 		s.outcomes, isValid = decodeOutcomeLog(scanner.ReadBytes())
-		isDuplicate := t.findByID(s.id) != nil || t.findRegistration(s.name, registration{s.secret, userName}) != nil
-		if IsClientID(s.id) {
-			isDuplicate = t.clientSessions[getClientIndex(s.id)] != nil
-		}
+		isDuplicate := t.findByID(s.id) != nil ||
+			!IsClientID(s.id) && t.findRegistration(s.name, registration{s.secret, userName}) != nil
 		if scanner.IsMalformed || !isValid || s.id == 0 || isDuplicate {
 			return errors.New("session table is malformed")
 		}
@@ -273,8 +247,7 @@ func (t *Table) Restore(data []byte) error {
 
 // GetBytes estimates the memory of the table. It counts the outcomes twice, because an image holds a copy.
 func (t *Table) GetBytes() int64 {
-	const clientSessionBytes, proxySessionBytes = 256, 768
-	proxySessionCount := len(t.sessions) - len(t.clientSessions)
-	return int64(clientSessionBytes*len(t.clientSessions) + proxySessionBytes*proxySessionCount +
-		2*(t.outcomeBytes+t.clientAccount.outcomeBytes))
+	const clientSessionBytes, proxySessionBytes, accountBytes = 256, 768, 256
+	return int64(clientSessionBytes*t.clients.sessionCount + proxySessionBytes*t.proxies.sessionCount +
+		accountBytes*(len(t.clients.accounts)+len(t.proxies.accounts)) + 2*t.outcomeBytes)
 }

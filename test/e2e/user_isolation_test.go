@@ -43,8 +43,7 @@ func startClusterWithUsers(t *testing.T) (c *cluster.Cluster, alice, bob *client
 }
 
 // A client without a session sends its writes without numbers, so a failover leaves their outcomes unknown.
-func TestKnownIssueOneUserTakesAllWriteSessionsOfClients(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestOneUserCannotTakeAllWriteSessionsOfClients(t *testing.T) {
 	t.Parallel()
 	_, alice, bob := startClusterWithUsers(t)
 	openSession := func(user *clientv3.Client) (sessionID uint64, err error) {
@@ -81,8 +80,7 @@ func registerProxySessions(t *testing.T, c *cluster.Cluster, token string, first
 	}
 }
 
-func TestKnownIssueTwoUsersTakeAllWriteSessionsOfProxies(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestTwoUsersCannotTakeAllWriteSessionsOfProxies(t *testing.T) {
 	t.Parallel()
 	c, alice, _ := startClusterWithUsers(t)
 	registerProxySessions(t, c, fetchToken(t, c, "alice", alicePassword), 0)
