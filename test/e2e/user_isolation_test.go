@@ -110,9 +110,8 @@ func TestKnownIssueClaimWithoutCredentialsDegradesHealth(t *testing.T) {
 	}
 }
 
-// As in etcd, a lease has no owner, and one without keys needs no permission.
-func TestKnownIssueOtherUserEndsLeaseWithoutKeys(t *testing.T) {
-	testutil.ExpectFailure(t)
+// In etcd, a lease without keys needs no permission.
+func TestOtherUserCannotEndLeaseWithoutKeys(t *testing.T) {
 	t.Parallel()
 	_, alice, bob := startClusterWithUsers(t)
 	for name, useLease := range map[string]func(clientv3.LeaseID) error{

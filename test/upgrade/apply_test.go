@@ -31,6 +31,7 @@ var version6Scenarios = []applyScenario{
 	{"copies", (*logRecorder).applyCopyScenario},
 	{"queues under quotas", (*logRecorder).applyQueueQuotaScenario},
 	{"reserve of the quota", (*logRecorder).applyReserveScenario},
+	{"lease owners", (*logRecorder).applyLeaseOwnerScenario},
 	{"holder TTLs", (*logRecorder).applyHolderTTLScenario},
 	{"overload", (*logRecorder).applyOverloadScenario},
 	{"waiters from before auth", (*logRecorder).applyAnonymousWaiterScenario},

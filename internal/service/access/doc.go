@@ -58,9 +58,9 @@
 // bits of a hash of a random secret, which authorizes the same deletion and outlasts `revoke tokens`. No read reveals
 // the hash.
 //
-// A lease has no owner, as in etcd. Any user who knows its ID can revoke a lease without keys, or attach a key to it
-// that its creator may not write, which makes the creator's renewals fail. Let the server choose lease IDs, which are
-// random, and attach a key at once.
+// From cluster version 6, the user who grants a lease under auth is its owner. Another user, except root, may attach only
+// keys that the owner may write, so that the owner's renewals succeed. While the lease has no keys, that user may revoke
+// it, bind it or raise its epoch only if both may write some key. Any user may renew it then.
 //
 // # When a revocation takes effect
 //

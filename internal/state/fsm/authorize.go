@@ -49,8 +49,8 @@ func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
 	return false
 }
 
-// canWriteLease reports whether the caller of the current command may write every key of target, which may be nil.
-func (m *Machine) canWriteLease(target *lease.Lease) bool {
+// canWriteLeaseKeys reports whether the caller of the current command may write every key of target, which may be nil.
+func (m *Machine) canWriteLeaseKeys(target *lease.Lease) bool {
 	access := m.executor.access
 	if access.IsRoot() || target == nil || (target.AuthorizedWriter == m.callerID && m.callerID != 0) {
 		return true

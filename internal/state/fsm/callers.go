@@ -9,6 +9,7 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/command"
+	"quorate/internal/state/lease"
 	"quorate/internal/state/slotindex"
 )
 
@@ -29,6 +30,8 @@ type callerTable struct {
 	callers     []caller
 	names       []string
 	usedIDCount uint64
+	// namesByOwner is nil until findOwner needs it.
+	namesByOwner map[lease.Owner]string
 }
 
 func hashUserName(name []byte) uint64 { return xxh3.Hash(name) | 1 }

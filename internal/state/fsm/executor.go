@@ -37,6 +37,8 @@ type executor struct {
 	// omitsHeader leaves out the outermost header, which the batch protocol sends once for many responses.
 	omitsHeader bool
 	access      auth.Access
+	// callerName is the user of the current command.
+	callerName []byte
 	// transaction is open during a write.
 	transaction *mvcc.Transaction
 

@@ -23,6 +23,7 @@ func (m *Machine) applyLeaseGrant(request []byte) error {
 	}
 	ttlSeconds = max(ttlSeconds, 1)
 	m.leases.Grant(id, ttlSeconds, m.GetLogTime())
+	m.recordLeaseOwner(id)
 	m.leaseCount.Add(1)
 	m.appendLeaseResponse(id, ttlSeconds)
 	return nil
@@ -34,7 +35,7 @@ func (m *Machine) findWritableLease(c *command.Decoded) (*lease.Lease, error) {
 		return nil, c.RequestErr
 	}
 	target := m.leases.Find(c.LeaseID)
-	if !m.canWriteLease(target) {
+	if !m.canWriteLeaseKeys(target) {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
 	return target, nil
@@ -76,6 +77,9 @@ func (m *Machine) applyLeaseRevoke(c *command.Decoded) error {
 	}
 	if target == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	if !m.canWriteLease(target) {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	m.revokeLease(target)
 	m.executor.appendHeader(m.store.GetRevision())

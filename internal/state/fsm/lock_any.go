@@ -44,6 +44,11 @@ func (m *Machine) applyAcquireAny(c *command.Decoded) (proto.Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A later grant attaches the key of any name.
+	owner := m.findOtherOwner(target)
+	if owner != nil && !set.CanUse(owner.Access, []byte(owner.Name), m.GetAuthState().Revision) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
 	previousRevision := m.store.GetRevision()
 	waiter, record := m.findContender(coord.FormatKey(set.QueueName, request.Lease))
 	switch {

@@ -333,6 +333,7 @@ func (m *Machine) executeCommand(c *command.Decoded) (err error) {
 	if m.leases.SlotHint = c.LeaseSlotHint; c.Kind == command.KindLeaseRenew {
 		return m.applyLeaseRenew(c)
 	}
+	m.executor.callerName = c.Name
 	switch m.store.SelectPrefetchedKey(int(c.KeyHint)); c.Kind {
 	case command.KindPut, command.KindTxn, command.KindAcquire, command.KindRelease, command.KindProclaim,
 		command.KindTransfer, command.KindBreak, command.KindRaiseEpoch, command.KindJoinLockCall,

@@ -217,7 +217,7 @@ func (m *Machine) checkWorkerPut(put *wire.PutRequest, target *lease.Lease) erro
 	if !m.canAttachKey(target, put.Key) {
 		return ErrLeaseFull
 	}
-	return cmp.Or(m.checkRestoreDelay(), m.checkTryLock(put))
+	return cmp.Or(m.checkOwnerAccess(target, put.Key), m.checkRestoreDelay(), m.checkTryLock(put))
 }
 
 // createWorker commits put, and adds the worker to the response.

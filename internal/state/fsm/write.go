@@ -59,6 +59,9 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 		if err := e.machine.checkAttachment(target, request.Key); err != nil {
 			return err
 		}
+		if err := e.machine.checkOwnerAccess(target, request.Key); err != nil {
+			return err
+		}
 		if !e.machine.canAttachKey(target, request.Key) {
 			return ErrLeaseFull
 		}

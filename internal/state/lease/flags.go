@@ -8,6 +8,8 @@ const (
 	FlagUnrenewable Flags = 1 << iota
 	// flagHasLockState marks a lease whose element of Snapshot.lockStates is valid.
 	flagHasLockState
+	// flagHasOwner marks a lease whose element of Snapshot.owners is valid. It needs cluster version 6.
+	flagHasOwner
 )
 
 // An encoded lease has its flags in the highest byte of its TTL, which MaxTTLSeconds leaves free.

@@ -28,6 +28,9 @@ func (t *Table) Shrink() {
 		slotIndex := t.slots.appendElement(*lease)
 		t.slotIndexes.Insert(uint64(lease.ID), slotIndex)
 		t.enqueueSlot(slotIndex, former.findQueueIndex(formerIndex))
+		if lease.HasFlag(flagHasOwner) {
+			t.storeOwner(slotIndex, *former.owners.getElement(formerIndex))
+		}
 		if lease.HasFlag(flagHasLockState) {
 			t.growLockStates()
 			*t.lockStates.getWritableElement(slotIndex) = *former.lockStates.getElement(formerIndex)

@@ -27,6 +27,7 @@ func buildSparseTable() *Table {
 			table.SetLockState(target, LockState{Epoch: uint64(id)})
 		case id%4 == 2:
 			table.Renew(target, time.Minute)
+			table.SetOwner(target, Owner(id))
 		default:
 			var keyIDs []mvcc.KeyID
 			for index := range id % 20 {
@@ -43,7 +44,8 @@ func removeAllLeases(table *Table) (descriptions []string) {
 	for table.GetCount() > 0 {
 		target := table.FindExpired(time.Hour, true)
 		keyIDs := table.AppendKeys(nil, target)
-		descriptions = append(descriptions, fmt.Sprint(*target, table.GetLockState(target), keyIDs, table.GetHash()))
+		descriptions = append(descriptions, fmt.Sprint(*target, table.GetLockState(target), table.GetOwner(target), keyIDs,
+			table.GetHash()))
 		table.Remove(target)
 	}
 	return descriptions

@@ -1,9 +1,9 @@
 package lease
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -19,8 +19,9 @@ type Snapshot struct {
 	slots pagedArray[Lease]
 	// keySets holds the keys of the leases that have more than inlineKeyCapacity.
 	keySets pagedArray[keySet]
-	// lockStates is indexed like slots, and may be shorter.
+	// lockStates and owners are indexed like slots, and may be shorter.
 	lockStates pagedArray[LockState]
+	owners     pagedArray[Owner]
 }
 
 // Table holds all leases. A *Lease is valid until that lease is removed, or TakeSnapshot or Shrink is called.
@@ -41,7 +42,7 @@ type Table struct {
 
 	getKey func(mvcc.KeyID) []byte
 
-	// hash is the XOR of the hashes of all records, flags and lock states, and of the IDs of the large leases.
+	// hash is the XOR of the hashes of all records, flags, lock states and owners, and of the IDs of the large leases.
 	hash uint64
 }
 
@@ -61,12 +62,13 @@ func (t *Table) initializeIndexes() {
 
 // DecodeTable returns a table with no attached keys from a sequence of encoded records.
 func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
-	if len(data)%RecordBytes != 0 {
-		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), RecordBytes)
-	}
 	table := NewTable(getKey)
-	for encoded := range slices.Chunk(data, RecordBytes) {
-		record := decodeRecord(encoded)
+	for len(data) > 0 {
+		if len(data) < RecordBytes {
+			return nil, fmt.Errorf("decode leases: the last record has %d bytes, expected %d", len(data), RecordBytes)
+		}
+		record := decodeRecord(data)
+		data = data[RecordBytes:]
 		flags := Flags(record.TTLSeconds >> flagsShift)
 		record.TTLSeconds &= ttlMask
 		if record.ID == 0 || record.TTLSeconds > MaxTTLSeconds || table.Find(record.ID) != nil {
@@ -75,6 +77,13 @@ func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
 		table.insertRecord(record)
 		if flags != 0 {
 			table.SetFlag(table.Find(record.ID), flags)
+		}
+		if flags&flagHasOwner != 0 {
+			if len(data) < ownerBytes {
+				return nil, fmt.Errorf("decode leases: the owner of %x is truncated", record.ID)
+			}
+			table.SetOwner(table.Find(record.ID), Owner(binary.LittleEndian.Uint64(data)))
+			data = data[ownerBytes:]
 		}
 	}
 	return table, nil
@@ -163,7 +172,7 @@ func (t *Table) Renew(lease *Lease, logTime time.Duration) {
 // Remove deletes lease and its list of keys.
 func (t *Table) Remove(lease *Lease) {
 	slotIndex, _ := t.slotIndexes.Find(uint64(lease.ID))
-	t.hash ^= t.GetLockState(lease).computeHash(lease.ID)
+	t.hash ^= t.GetLockState(lease).computeHash(lease.ID) ^ t.GetOwner(lease).computeHash(lease.ID)
 	t.dequeueSlot(slotIndex)
 	if lease.HasFlag(FlagUnrenewable) {
 		t.unrenewable.Delete(unrenewableEntry{lease.Deadline, lease.ID})
@@ -222,7 +231,7 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // TakeSnapshot returns the current leases and their keys. It copies one pointer per pageLength leases.
 func (t *Table) TakeSnapshot() *Snapshot {
 	t.snapshotCount++
-	return &Snapshot{t.slots.sharePages(), t.keySets.sharePages(), t.lockStates.sharePages()}
+	return &Snapshot{t.slots.sharePages(), t.keySets.sharePages(), t.lockStates.sharePages(), t.owners.sharePages()}
 }
 
 // VisitLeases is an iterator whose order differs between replicas. visit must not modify a lease.
@@ -237,9 +246,14 @@ func (s *Snapshot) VisitLeases(visit func(*Lease) bool) {
 // Encode passes each lease to write, in the encoding of DecodeTable and in no particular order. A part is valid during
 // that call.
 func (s *Snapshot) Encode(write func(part []byte)) {
-	buffer := make([]byte, 0, RecordBytes)
-	for target := range s.VisitLeases {
-		write(AppendLease(buffer, target))
+	buffer := make([]byte, 0, RecordBytes+ownerBytes)
+	for slotIndex := range s.slots.length {
+		switch target := s.slots.getElement(slotIndex); {
+		case target.HasFlag(flagHasOwner):
+			write(binary.LittleEndian.AppendUint64(AppendLease(buffer, target), uint64(*s.owners.getElement(slotIndex))))
+		case target.ID != 0:
+			write(AppendLease(buffer, target))
+		}
 	}
 }
 
