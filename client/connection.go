@@ -37,11 +37,10 @@ const (
 // because etcd's client would log in for each stream, and would spread requests over frozen endpoints.
 type connection struct {
 	// ctx ends when the client is closed.
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	addresses []string
-	selector  *selector
-	login     *etcdserverpb.AuthenticateRequest
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	selector *selector
+	login    *etcdserverpb.AuthenticateRequest
 }
 
 // sendFunc makes one attempt of a request.
@@ -71,7 +70,6 @@ func newConnection(config Config) (*connection, error) {
 	}
 	c := &connection{login: &etcdserverpb.AuthenticateRequest{Name: config.Username, Password: config.Password}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.addresses = addresses
 	c.selector = startSelector(c.ctx, addresses, buildCredentials)
 	return c, nil
 }

@@ -80,6 +80,8 @@
 // that a move has interrupted is not interrupted by the next one, so a large response also arrives over a narrow link.
 // If its second server freezes too, it waits up to 15 s.
 //
+// If an endpoint is a replica's advertised address, the client also uses the members that join or become voters later.
+//
 // Renewals have a connection of their own, so they do not wait behind the client's large responses. One that is late by
 // 10% of the TTL is also sent on the main connection, and then to one more endpoint at every further 10%.
 //

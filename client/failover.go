@@ -50,6 +50,9 @@ type selector struct {
 	lastErr          atomic.Pointer[error]
 	searchRequests   chan struct{}
 	buildCredentials func() credentials.TransportCredentials
+	members          memberTracker
+	// endpointSpareCount counts the spares that are not learned.
+	endpointSpareCount int
 	// spares belongs to the goroutine of runSearches, which probes them in this order.
 	spares []*spare
 }
@@ -57,6 +60,8 @@ type selector struct {
 // spare is a position for an alternative link to one endpoint.
 type spare struct {
 	address string
+	// isLearned means that address is no endpoint. Such a spare has no vote on following a restored cluster.
+	isLearned bool
 	// link is nil or open.
 	link *link
 	// reply receives the result of the outstanding probe, which can outlast its search. It is nil without one.
@@ -73,12 +78,14 @@ type probeReply struct {
 
 func startSelector(ctx context.Context, addresses []string, buildCredentials func() credentials.TransportCredentials) *selector {
 	s := &selector{searchRequests: make(chan struct{}, 1), buildCredentials: buildCredentials}
+	s.members.endpoints = addresses
 	// A Unix socket has one server.
 	for order := rand.Perm(len(addresses)); len(s.spares) == 0 || len(s.spares) < minSpareCount && !slices.ContainsFunc(addresses, isUnixSocket); {
 		for _, index := range order {
 			s.spares = append(s.spares, &spare{address: addresses[index]})
 		}
 	}
+	s.endpointSpareCount = len(s.spares)
 	unconnected := &link{}
 	unconnected.isBroken.Store(true)
 	s.publishLink(unconnected, newCluster(ctx, s))
@@ -134,11 +141,13 @@ func (s *selector) runSearches(ctx context.Context) {
 			s.searchDelay.Store(int64(max(s.getSearchDelay()/2, minSearchDelay)))
 			continue
 		case <-warmUpTimer.C:
+			s.updateSpares()
 			s.warmUpSpare(ctx)
 			warmUpTimer.Reset(rand.N(maxWarmUpDelay))
 			continue
 		case <-s.searchRequests:
 		}
+		s.updateSpares()
 		current := s.current.Load()
 		if len(s.spares) == 1 && !current.isBroken.Load() {
 			continue
@@ -175,6 +184,7 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 		nextCluster.acceptID(id)
 	}
 	s.publishLink(next, nextCluster)
+	go s.members.followMembers(next)
 	context.AfterFunc(next.ctx, func() { next.drainAndClose(ctx, max(silenceTimeout, s.getSearchDelay())) })
 	previous.cancel()
 }
@@ -224,8 +234,8 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 			}
 			s.lastErr.Store(&err)
 			id := reply.link.identity.Load().Header.ClusterID
-			spareCounts[id]++
-			if isDescendant && spareCounts[id] > len(s.spares)/2 {
+			spareCounts[id] += reply.spare.getVoteCount()
+			if isDescendant && spareCounts[id] > s.endpointSpareCount/2 {
 				best = reply.spare
 			}
 		}
@@ -295,12 +305,17 @@ func (s *selector) probeLink(ctx context.Context, l *link) error {
 
 func (s *selector) closeSpares() {
 	for _, target := range s.spares {
-		if target.reply != nil {
-			target.link = (<-target.reply).link
-		}
-		if target.link != nil {
-			target.link.channel.Close()
-		}
+		target.closeLink()
+	}
+}
+
+// closeLink waits for the outstanding probe.
+func (s *spare) closeLink() {
+	if s.reply != nil {
+		s.link = (<-s.reply).link
+	}
+	if s.link != nil {
+		s.link.channel.Close()
 	}
 }
 

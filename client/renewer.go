@@ -198,7 +198,7 @@ func (r *renewer) getPrimary(c *cluster, hedgeDelay time.Duration) *link {
 		r.primary.isBroken.Load() && isOpeningDue(r.primaryOpenTime, hedgeDelay) {
 		retireLink(r.primary)
 		address := r.connection.selector.current.Load().address
-		r.addressIndex = slices.Index(r.connection.addresses, address)
+		r.addressIndex = slices.Index(r.connection.selector.members.listAddresses(), address)
 		r.primary = r.openLink(c, address)
 		r.primaryOpenTime = readClock()
 	}
@@ -212,8 +212,9 @@ func (r *renewer) getAlternative(c *cluster, hedgeDelay time.Duration) *link {
 	defer r.mutex.Unlock()
 	if r.alternative != nil && r.alternative.cluster != c || isOpeningDue(r.alternativeOpenTime, hedgeDelay) {
 		retireLink(r.alternative)
-		r.addressIndex = (r.addressIndex + 1) % len(r.connection.addresses)
-		r.alternative = r.openLink(c, r.connection.addresses[r.addressIndex])
+		addresses := r.connection.selector.members.listAddresses()
+		r.addressIndex = (r.addressIndex + 1) % len(addresses)
+		r.alternative = r.openLink(c, addresses[r.addressIndex])
 		r.alternativeOpenTime = readClock()
 	}
 	return r.alternative

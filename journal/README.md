@@ -488,6 +488,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
 | [mass-cancellation](mass-cancellation.md) | Canceling 50,000 calls ended a Go client's other locks |
 | [moved-group-member](moved-group-member.md) | A holder was not told that a key of its group had left its lease |
+| [moved-members](moved-members.md) | Direct clients lost their locks once all their endpoints had been replaced |
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
 | [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |

@@ -3,13 +3,10 @@ package e2e
 import (
 	"testing"
 
-	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-// Proxies learn the members, but the packages and `quorate lock` keep their initial endpoints.
-func TestKnownIssueDirectLockEndsWhenAllEndpointsAreReplaced(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestDirectLockOutlastsReplacementOfAllEndpoints(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	holder := cluster.NewProcess(t, "holder", append(append([]string{"lock", "job", "--ttl", "5s"}, c.BuildClientFlags(c.GetEndpoints()...)...),

@@ -29,6 +29,8 @@ func registerProxyService(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(batchrpc.IssueTokenMethod, backend.Executor.BuildBarrierHandler(s.issueToken))
 	router.HandleUnary(batchrpc.TermQueryMethod, backend.Executor.BuildTermQueryHandler())
 	router.HandleUnary(wire.ProbeMethod, s.handleProbe)
+	members := &memberStreams{getMembers: backend.Node.Replica.GetMembersAndLeader}
+	router.HandleStream(wire.WatchMembersMethod, members.handleStream)
 	router.HandleUnary(batchrpc.ReportOverloadMethod, s.handleOverloadReport)
 }
 

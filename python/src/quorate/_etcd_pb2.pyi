@@ -121,6 +121,22 @@ class LoginResponse(_message.Message):
     token: str
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., token: _Optional[str] = ...) -> None: ...
 
+class Member(_message.Message):
+    __slots__ = ["client_address", "id", "is_learner"]
+    CLIENT_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    IS_LEARNER_FIELD_NUMBER: _ClassVar[int]
+    client_address: str
+    id: int
+    is_learner: bool
+    def __init__(self, id: _Optional[int] = ..., client_address: _Optional[str] = ..., is_learner: bool = ...) -> None: ...
+
+class MemberListResponse(_message.Message):
+    __slots__ = ["members"]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    members: _containers.RepeatedCompositeFieldContainer[Member]
+    def __init__(self, members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ...) -> None: ...
+
 class OpenWriteSessionRequest(_message.Message):
     __slots__ = ["secret"]
     SECRET_FIELD_NUMBER: _ClassVar[int]

@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 from ._cluster import Cluster
 from ._context import Context, Flag, jitter, read_clock
 from ._link import Link, Metadata, Response
+from ._members import MemberTracker
 from ._outcome import is_overload, may_be_executed
 from .errors import ClusterChangedError, QuorateError, RequestError, UnsupportedServerError
 
@@ -64,6 +65,9 @@ class Selector:
         copy_count = 1 if has_socket else math.ceil(_MIN_SPARE_COUNT / len(addresses))
         self.addresses = jitter.sample(addresses, len(addresses))
         self._spare_addresses = self.addresses * copy_count
+        # The further spares are those of joined members, which have no vote on following a restored cluster.
+        self._endpoint_spare_count = len(self._spare_addresses)
+        self.members = MemberTracker(self.addresses)
         self._spares: dict[int, Link] = {}
         self._unsupported_addresses: set[str] = set()
         self._first_index = 0
@@ -118,11 +122,13 @@ class Selector:
         has_alternative = len(self._spare_addresses) > 1
         while not self._context.has_ended():
             if read_clock() >= warm_up_time:
+                self._update_spares()
                 warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
                 if has_alternative and not self._has_warm_spare() and not self.current.is_broken:
                     self._probe_spare(self._first_index)
             if await self._context.wait_for_flag(self._search_requested, timeout=warm_up_time - read_clock()):
                 self._search_requested.clear()
+                self._update_spares()
                 if self.current.cluster.context.has_ended():
                     self.current.is_broken = True
                 if (self.current.is_broken or has_alternative) and (best := await self._find_better_link()):
@@ -131,6 +137,21 @@ class Selector:
 
     def _has_warm_spare(self) -> bool:
         return self._first_index in self._spares and not self._spares[self._first_index].is_broken
+
+    def _update_spares(self) -> None:
+        """Give each joined member a spare. Departed endpoints stay, because a restored cluster may use them."""
+        joined_addresses = self._spare_addresses[self._endpoint_spare_count :]
+        if set(joined_addresses) != self.members.joined_addresses:
+            for index in [index for index in self._spares if index >= self._endpoint_spare_count]:
+                self._spares.pop(index).close()
+            self._spare_addresses[self._endpoint_spare_count :] = self.members.joined_addresses
+            self._first_index %= len(self._spare_addresses)
+        self._first_index = self._order_spares()[0]
+
+    def _order_spares(self) -> list[int]:
+        """Return the indexes of the spares in the order of a search, with those of departed endpoints last."""
+        indexes = [*range(self._first_index, len(self._spare_addresses)), *range(self._first_index)]
+        return sorted(indexes, key=lambda index: self._spare_addresses[index] in self.members.departed_addresses)
 
     async def _find_better_link(self) -> Link | None:
         """Return a link of a restored cluster only if the client's own is silent, and most spares have the same one."""
@@ -141,10 +162,11 @@ class Selector:
         pending: dict[_Probe, int] = {}
         spare_counts: collections.Counter[int] = collections.Counter()
         best = None
-        remaining_count = len(self._spare_addresses)
+        indexes = self._order_spares()
+        remaining_count = len(indexes)
         while (pending or remaining_count) and not self._context.has_ended():
             if remaining_count:
-                index = (self._first_index - remaining_count) % len(self._spare_addresses)
+                index = indexes[-remaining_count]
                 pending[self._probe_spare(index)] = index
                 remaining_count -= 1
             ended = await self._wait_for_probes(pending, _SPARE_INTERVAL)
@@ -161,8 +183,8 @@ class Selector:
                     self._choose_first_spare(index, should_move)
                     return probe.link if should_move else None
                 elif cluster_id := self._get_descendant_id(probe.link):
-                    spare_counts[cluster_id] += 1
-                    if spare_counts[cluster_id] > len(self._spare_addresses) // 2:
+                    spare_counts[cluster_id] += index < self._endpoint_spare_count
+                    if spare_counts[cluster_id] > self._endpoint_spare_count // 2:
                         best = probe.link
         return None if current_probe.has_answer() else best
 
@@ -235,6 +257,7 @@ class Selector:
         self.last_failure = "no endpoint has answered"
         previous.use_context.cancel(RequestError("UNAVAILABLE", "the client has left the endpoint"))
         self._context.start_task(self._drain_link(previous))
+        self._context.start_task(self.members.follow_members(link))
 
     async def _drain_link(self, link: Link) -> None:
         """Let the requests finish unless the server is silent, because a canceled write has an unknown outcome."""

@@ -24,6 +24,7 @@ COORDINATION_SERVICE = "/quorate.v1.Coordination/"
 LEASE_SERVICE = "/etcdserverpb.Lease/"
 RANGE_METHOD = "/etcdserverpb.KV/Range"
 _PROBE_METHOD = "/quorate.v1.Proxy/Probe"
+_MEMBERS_METHOD = "/quorate.v1.Proxy/WatchMembers"
 _WATCH_METHOD = "/etcdserverpb.Watch/Watch"
 
 _CHANNEL_OPTIONS = (
@@ -207,6 +208,28 @@ class Link:
             if code in (grpc.StatusCode.OK, grpc.StatusCode.INTERNAL):
                 raise RequestError("UNAVAILABLE", f"the watch stream has ended with {code.name}")
             raise self._convert_status(code, await call.details(), await call.trailing_metadata())
+
+    async def receive_members(self, handle_response: Callable[[pb.MemberListResponse], bool]) -> bool:
+        """Run until the client leaves the link or handle_response returns False. Return whether to try again.
+
+        The stream does not count as a call.
+        """
+        if self.use_context.has_ended():
+            return False
+        call = self._channel.unary_stream(_MEMBERS_METHOD)(b"")
+
+        def cancel_call(_: QuorateError) -> None:
+            call.cancel()
+
+        self.use_context.add_callback(cancel_call)
+        try:
+            while isinstance(encoded := await _finish_operation(call.read()), bytes):
+                if not handle_response(pb.MemberListResponse.FromString(encoded)):
+                    return False
+            return not call.done() or await call.code() != grpc.StatusCode.UNIMPLEMENTED
+        finally:
+            self.use_context.remove_callback(cancel_call)
+            call.cancel()
 
     def _raise_if_closed(self) -> None:
         if self._open_context.has_ended():

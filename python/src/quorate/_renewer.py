@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import itertools
 import math
 
 from . import _coordination_pb2 as coordination
@@ -61,7 +60,7 @@ class Renewer:
         self._idle_leases: set[Lease] = set()
         self._renewal_slots = asyncio.Semaphore(_MAX_RENEWAL_COUNT)
         self._poll_interval = math.inf
-        self._addresses = itertools.cycle(connection.selector.addresses)
+        self._address_index = -1
         # The link for new attempts. An earlier one stays open until its attempts have ended.
         self._preferred: _RenewalLink | None = None
         cluster.context.add_callback(lambda _: self._prefer_link(None))
@@ -177,8 +176,12 @@ class Renewer:
         address = selector.current.address
         if previous:
             selector.request_search()
-            others = itertools.islice(self._addresses, len(selector.addresses))
-            address = next((other for other in others if other != previous.link.address), address)
+            addresses = selector.members.list_addresses()
+            self._address_index = (self._address_index + 1) % len(addresses)
+            if addresses[self._address_index] == previous.link.address:
+                self._address_index = (self._address_index + 1) % len(addresses)
+            if addresses[self._address_index] != previous.link.address:
+                address = addresses[self._address_index]
         renewal_link = _RenewalLink(selector.open_link(address, self._cluster))
         self._prefer_link(renewal_link)
         return renewal_link

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func buildMember(memberID uint64, isLearner bool, addresses ...string) *etcdserverpb.Member {
+	return &etcdserverpb.Member{ID: memberID, IsLearner: isLearner, ClientURLs: addresses}
+}
+
+func TestClientLearnsOnlyMembersThatItsEndpointsCouldNotList(t *testing.T) {
+	first, second, spare := buildMember(1, false, "a"), buildMember(2, false, "b"), buildMember(3, true, "c")
+	initial := []*etcdserverpb.Member{first, buildMember(2, false), spare}
+	for name, test := range map[string]struct {
+		endpoint string
+		members  []*etcdserverpb.Member
+		expected []string
+	}{
+		"published address": {"a", []*etcdserverpb.Member{first, second, spare}, []string{"a"}},
+		"new learner":       {"a", []*etcdserverpb.Member{first, second, buildMember(4, true, "d")}, []string{"a", "d"}},
+		"promoted spare":    {"a", []*etcdserverpb.Member{first, buildMember(3, false, "c")}, []string{"a", "c"}},
+		"load balancer":     {"balancer", []*etcdserverpb.Member{first, buildMember(4, false, "d")}, []string{"balancer"}},
+	} {
+		tracker := memberTracker{endpoints: []string{test.endpoint}}
+		tracker.recordMembers(test.endpoint, initial)
+		tracker.recordMembers(test.endpoint, test.members)
+		if actual := tracker.listAddresses(); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the addresses are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSparesOfDepartedEndpointsComeLast(t *testing.T) {
+	s := &selector{members: memberTracker{endpoints: []string{"a"}}, spares: []*spare{{address: "a"}}}
+	s.members.recordMembers("a", []*etcdserverpb.Member{buildMember(1, false, "a")})
+	for index, address := range []string{"b", "c"} {
+		s.members.recordMembers(address, []*etcdserverpb.Member{buildMember(uint64(index+2), false, address)})
+		s.updateSpares()
+		if len(s.spares) != 2 || s.spares[0].address != address || s.spares[1].address != "a" {
+			t.Errorf("the first of %d spares is %q, expected %q and then the endpoint", len(s.spares), s.spares[0].address, address)
+		}
+	}
+}
