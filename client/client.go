@@ -75,6 +75,9 @@ type Config struct {
 	// as it exits or is killed. It is off by default, because child processes may still work then. Turn it on if all
 	// work runs in this process (journal/release-at-exit.md).
 	ReleasesAtExit bool
+	// BindsSharedLeases is ReleasesAtExit for the leases with which locks wait, and which they keep until GetLease or
+	// BindToProcesses moves them to another. It is for a caller that calls one of those before it starts any work.
+	BindsSharedLeases bool
 }
 
 // Client is safe for concurrent use.
@@ -89,6 +92,8 @@ type Client struct {
 	ttlSeconds     int64
 	owner          string
 	releasesAtExit bool
+	// bindsSharedLeases is false if releasesAtExit binds all leases.
+	bindsSharedLeases bool
 	// suspensionTimeout is 0 without a limit.
 	suspensionTimeout time.Duration
 	// deadlineChecks starts enforceDeadlines with the first session.
@@ -138,6 +143,7 @@ func New(config Config) (*Client, error) {
 		renewer:      renewer{connection: connection, loginSlot: semaphore.NewWeighted(1)},
 	}
 	c.releasesAtExit = config.ReleasesAtExit
+	c.bindsSharedLeases = config.BindsSharedLeases && !config.ReleasesAtExit
 	c.mutex.gate = make(chan struct{}, maxMutexWaiterCount)
 	c.proclaimSlots = semaphore.NewWeighted(maxProclaimCount)
 	c.watcher = contenderWatcher{

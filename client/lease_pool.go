@@ -102,7 +102,7 @@ func (l *Lock) grantSharedLease(ctx context.Context) error {
 			return nil
 		}
 		var err error
-		granted, err = l.client.NewSession(ctx)
+		granted, err = l.client.openSession(ctx, l.client.releasesAtExit || l.client.bindsSharedLeases)
 		if err != nil {
 			return err
 		}

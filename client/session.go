@@ -88,8 +88,13 @@ type Session struct {
 
 // NewSession grants a lease of Config.TTL. ctx limits only this call.
 func (c *Client) NewSession(ctx context.Context) (*Session, error) {
+	return c.openSession(ctx, c.releasesAtExit)
+}
+
+// openSession binds the lease to this process if isBound.
+func (c *Client) openSession(ctx context.Context, isBound bool) (*Session, error) {
 	s, err := c.grantSession(ctx)
-	if err != nil || !c.releasesAtExit {
+	if err != nil || !isBound {
 		return s, err
 	}
 	if err := s.BindToProcesses(ctx, os.Getpid()); err != nil {

@@ -48,7 +48,7 @@ func (l *Lock) tryTakeOwnLease() (*Session, error) {
 	defer l.transferMutex.Unlock()
 	c := l.client
 	c.mutex.Lock()
-	if l.ownSession == nil && l.state == lockHeld && len(l.sharedSession.locks) == 1 {
+	if l.ownSession == nil && l.state == lockHeld && len(l.sharedSession.locks) == 1 && !c.bindsSharedLeases {
 		l.ownSession = l.sharedSession
 		l.ownSession.state = leaseExclusive
 	}

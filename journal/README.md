@@ -291,6 +291,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [job-output-and-exit-code](job-output-and-exit-code.md) | `queue work` completed a failed job, or stored a part of its output |
 | [large-job-lost-in-failover](large-job-lost-in-failover.md) | A failover lost the response of a job above 8 KiB |
 | [large-job-on-narrow-link](large-job-on-narrow-link.md) | A large job never crossed a narrow link |
+| [largest-group-fence](largest-group-fence.md) | A conditional `put` failed under a lock of 128 names |
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
@@ -318,6 +319,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [read-after-group-grant](read-after-group-grant.md) | A range preceded the grant that a timed-out put caused |
 | [rebound-lease](rebound-lease.md) | `BindLease` had no effect on a lease whose ID was granted again |
 | [recovery-command-mistakes](recovery-command-mistakes.md) | Three mistakes of the recovery tools |
+| [release-at-exit-gaps](release-at-exit-gaps.md) | Release at exit missed waiters and a restarted proxy, and one process could take all bindings |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
 | [repeated-signal-after-interrupt](repeated-signal-after-interrupt.md) | After a Ctrl-C, a doubled SIGTERM ended `lock` without a release |

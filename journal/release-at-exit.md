@@ -21,6 +21,8 @@ while a descendant is in a process group that the guard has not yet seen, or bel
 `quorate lock` binds its lease once the guard exists, so a waiter that is killed still takes its TTL to leave the queue.
 A binding that could grow would need an order between its versions at several proxies.
 
+Release 0.6 [covers waiters and restarts](release-at-exit-gaps.md).
+
 ## Measurement
 
 From the SIGKILL of `quorate lock` until the successor's command prints, through both proxy tiers to five replicas, on a machine with a load of 16:

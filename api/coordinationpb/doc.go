@@ -127,8 +127,9 @@
 //   - Other. Choice: BindLease, repeated with each renewal. Processes: Likewise.
 //
 // The proxy must see the processes in /proc, so in Kubernetes it needs `hostPID: true`. Otherwise the call fails with
-// REASON_PROCESS_NOT_VISIBLE. A proxy holds up to 16,384 bindings. The lease lasts for its TTL if the proxy has
-// restarted since the last renewal, or if the caller may no longer revoke it.
+// REASON_PROCESS_NOT_VISIBLE. A proxy holds up to 16,384 bindings, and no more for one process than it has left. It saves
+// them, with the callers' tokens, beside its session file. The lease lasts for its TTL if the proxy has restarted without
+// those files since the last renewal, or if the caller may no longer revoke it.
 //
 // # Waiting for a grant
 //

@@ -14,6 +14,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
+	"quorate/internal/service/admin"
+	"quorate/internal/state/fsm"
 	"quorate/internal/wire"
 )
 
@@ -142,6 +144,25 @@ func selectFences(ctx context.Context, store *client.Client, fences []fence) ([]
 	return fences, nil
 }
 
+// endsGroupsAtomically reports whether the cluster of store deletes all keys of a group in one revision.
+func endsGroupsAtomically(ctx context.Context, store *client.Client) bool {
+	info, err := admin.DescribeVersionMethod.SendRequest(ctx, store.GetConnection(), admin.VersionRequest{})
+	return err == nil && info.ClusterVersion >= fsm.VersionTenures
+}
+
+// omitLaterMembers keeps the first fence of each group of buildHolderEnvironment.
+func omitLaterMembers(fences []fence) (kept []fence) {
+	var first fence
+	for _, held := range fences {
+		if held.Lease == 0 && first.Lease != 0 && held.Token == first.Token && held.ClusterID == first.ClusterID {
+			continue
+		}
+		first = held
+		kept = append(kept, held)
+	}
+	return kept
+}
+
 // commitFenced applies operation if comparisons hold, and those of allFences that belong to the cluster of store.
 // If only comparisons fail, the response starts with the results of reads.
 func commitFenced(
@@ -150,6 +171,9 @@ func commitFenced(
 	fences, err := selectFences(ctx, store, allFences)
 	if err != nil {
 		return nil, err
+	}
+	if len(fences)+max(len(comparisons), len(reads)) > wire.MaxTxnOperations && endsGroupsAtomically(ctx, store) {
+		fences = omitLaterMembers(fences)
 	}
 	allComparisons := slices.Concat(comparisons, buildComparisons(fences, len(comparisons)))
 	allReads := slices.Clone(reads)

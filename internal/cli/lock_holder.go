@@ -41,6 +41,7 @@ type holderOptions struct {
 	// hasExternalWork means that the protected work stops only after this process has exited.
 	hasExternalWork   bool
 	isSuspendable     bool
+	releasesAtExit    bool
 	suspensionTimeout time.Duration
 	// wasInterruptedByKeyboard means that Ctrl-C has ended the last command of runUnderGuard.
 	wasInterruptedByKeyboard bool
@@ -66,6 +67,8 @@ func (o *holderOptions) openHolderClient() (*client.Client, error) {
 	}
 	config := o.buildLibraryConfig(o.ttl)
 	config.SuspensionTimeout = o.suspensionTimeout
+	// A lease keeps its first binding, and the guard does not exist yet.
+	config.BindsSharedLeases = o.releasesAtExit
 	return client.New(config)
 }
 
@@ -238,6 +241,7 @@ func (o *holderOptions) prepareProgram(command *cobra.Command, program *supervis
 		return reportFailure(command, exitCommandNotFound, "%v", err)
 	}
 	program.Arguments = arguments
+	o.releasesAtExit = program.ReleasesAtExit
 	return supervisor.CheckProcessFileSystem()
 }
 

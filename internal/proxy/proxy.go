@@ -102,6 +102,7 @@ type Proxy struct {
 	// renewalRetries holds the renewals that no upstream has accepted.
 	renewalRetries renewalRetries
 	locks          *lock.Service
+	bindings       *binding.Service
 	watches        *feed.Client
 	// readFences is nil unless Serve runs the proxy.
 	readFences *readFences
@@ -163,7 +164,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	p.keepAlives.tokenWaiters = map[renewalCaller][]*keepAliveStream{}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
-	binding.Register(ctx, router, p.localConn, options.Logger)
+	p.bindings = binding.Register(ctx, router, p.localConn, options.Logger)
 	return p
 }
 

@@ -147,6 +147,7 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	removeSecretFile := p.superviseLockCalls()
 	if listeners.waitForPredecessor(ctx) {
 		p.inheritWrites(listeners.predecessor != nil)
+		p.bindings.RestoreBindings(p.options.getRecordPath() + ".bindings")
 		if listeners.predecessor != nil {
 			// It could write the files until the takeover.
 			p.memory.acquireFiles()

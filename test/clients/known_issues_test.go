@@ -65,10 +65,3 @@ func TestKnownIssueMutexWaitsForHolderOfOtherNameOfSet(t *testing.T) {
 		t.Errorf("TryLock of the free name jobs/a returned %v, expected nil", err)
 	}
 }
-
-// A transaction has at most 128 comparisons by default, and each name needs one.
-func TestKnownIssueConditionalPutFailsUnderLargestLockGroup(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	expectExit(t, startPutUnderLargestLockGroup(t), 0, `\d+`)
-}

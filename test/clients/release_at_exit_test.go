@@ -133,7 +133,29 @@ func TestLeaseEndsOnlyWithLastOfItsProcesses(t *testing.T) {
 	testutil.WaitUntil(t, "the lease has ended", func() bool { return !isLeaseAlive(t, stock, leaseID) })
 }
 
-func TestRestartedProxyRevokesOnlyRepeatedBindings(t *testing.T) {
+func TestRestartedProxyRevokesOnlyLeasesOfExitedProcesses(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy, address := startHostProxy(t, c)
+	stock, store := c.NewClient(), openLibrary(t, client.Config{Endpoints: []string{address}})
+	exitingID, killExiting := startChild(t)
+	livingID, killLiving := startChild(t)
+	endedID, keptID := clientv3.LeaseID(grantLease(t, stock)), clientv3.LeaseID(grantLease(t, stock))
+	testutil.RequireNoError(t, bindLease(t, store, buildBindRequest(t, endedID, exitingID)))
+	testutil.RequireNoError(t, bindLease(t, store, buildBindRequest(t, keptID, exitingID, livingID)))
+	proxy.Kill()
+	killExiting()
+	proxy.Start()
+	requireLeaseEnd(t, stock, endedID)
+	testutil.WaitUntil(t, "the proxy has a pidfd", func() bool { return hasPidfdOf(proxy.GetPID(), livingID) })
+	if !isLeaseAlive(t, stock, keptID) {
+		t.Fatal("the restarted proxy has revoked a lease with a living process")
+	}
+	killLiving()
+	requireLeaseEnd(t, stock, keptID)
+}
+
+func TestRestartedProxyWithoutFilesRevokesOnlyRepeatedBindings(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	proxy, address := startHostProxy(t, c)
@@ -145,6 +167,7 @@ func TestRestartedProxyRevokesOnlyRepeatedBindings(t *testing.T) {
 	session := testutil.RequireResult(store.NewSession(t.Context()))(t)
 	testutil.RequireNoError(t, session.BindToProcesses(t.Context(), childID))
 	proxy.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(strings.TrimPrefix(address, "unix:")+".session.bindings"))
 	proxy.Start()
 	testutil.WaitUntil(t, "the proxy has a pidfd", func() bool { return hasPidfdOf(proxy.GetPID(), childID) })
 	// A pidfd precedes its binding by one commit, after which the exit is still reported.

@@ -32,12 +32,35 @@ func compareProcesses(left, right *coordinationpb.Process) int {
 // processSet holds a pidfd for each process of a binding. A pidfd never refers to a later process with the same ID.
 type processSet []*os.File
 
+// localProcess is a process with its ID in the PID namespace of this one.
+type localProcess struct {
+	ID         int    `json:"id"`
+	StartTicks uint64 `json:"start_ticks"`
+}
+
+// reopenProcesses omits the processes whose IDs are unused, and so have exited. Another start time is an error and
+// no exit, because a time namespace shifts it.
+func reopenProcesses(processes []localProcess) (set processSet, err error) {
+	for _, process := range processes {
+		if errors.Is(unix.Kill(process.ID, 0), unix.ESRCH) {
+			continue
+		}
+		file, err := openProcess(process.ID, process.StartTicks)
+		if err != nil {
+			set.closeFiles()
+			return nil, fmt.Errorf("process %d: %w", process.ID, err)
+		}
+		set = append(set, file)
+	}
+	return set, nil
+}
+
 // openProcesses finds each of processes, whose IDs are those of the caller's PID namespace, among the relatives of
 // the caller. Their start times keep a relay of the socket from passing for its client.
-func openProcesses(callerID int, processes []*coordinationpb.Process) (processSet, error) {
+func openProcesses(callerID int, processes []*coordinationpb.Process) (set processSet, found []localProcess, err error) {
 	callerIDs, err := processtree.ReadNamespaceIDs(callerID)
 	if err != nil {
-		return nil, fmt.Errorf("read the status of the calling process: %w", err)
+		return nil, nil, fmt.Errorf("read the status of the calling process: %w", err)
 	}
 	level := len(callerIDs) - 1
 	relativeIDs := map[uint64]int{}
@@ -46,16 +69,16 @@ func openProcesses(callerID int, processes []*coordinationpb.Process) (processSe
 			relativeIDs[ids[level]] = relativeID
 		}
 	}
-	var set processSet
 	for _, process := range processes {
 		file, err := openProcess(relativeIDs[uint64(process.Id)], process.StartTicks)
 		if err != nil {
 			set.closeFiles()
-			return nil, fmt.Errorf("process %d: %w", process.Id, err)
+			return nil, nil, fmt.Errorf("process %d: %w", process.Id, err)
 		}
 		set = append(set, file)
+		found = append(found, localProcess{relativeIDs[uint64(process.Id)], process.StartTicks})
 	}
-	return set, nil
+	return set, found, nil
 }
 
 // openProcess returns a pidfd that the runtime's poller watches. processID is 0 for a process that was not found.

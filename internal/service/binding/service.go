@@ -1,8 +1,7 @@
 // Package binding implements Coordination.BindLease: it revokes a lease when the kernel reports that the processes
 // which its client has named have exited.
 //
-// Nothing else causes a revocation. A closed socket says nothing about the work, and a process that has
-// restarted knows no binding until its client repeats the call.
+// Nothing else causes a revocation. A closed socket says nothing about the work.
 package binding
 
 import (
@@ -33,21 +32,25 @@ var (
 	errNoProcess = newFailure(coordinationpb.Failure_REASON_PROCESS_NOT_VISIBLE,
 		"BindLease needs the Unix socket of a host proxy that runs in the caller's PID namespace or in an ancestor of it")
 	errTooManyLeases = newFailure(coordinationpb.Failure_REASON_LIMIT_REACHED,
-		"this proxy already has %d bound leases", maxLeaseCount)
+		"this proxy binds up to %d leases, and no more for one process than it has left", maxLeaseCount)
 )
 
 func newFailure(reason coordinationpb.Failure_Reason, format string, arguments ...any) error {
 	return (&coordinationpb.Failure{Reason: reason}).NewError("quorate: "+format, arguments...)
 }
 
-// service holds the bindings of one process.
-type service struct {
+// Service holds the bindings of one process.
+type Service struct {
 	ctx    context.Context
 	client bindingpb.BindingsClient
 	logger *slog.Logger
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*boundLease
+	// callerCounts has the number of leases of each calling process.
+	callerCounts map[int32]int
+	// directory is that of RestoreBindings, or empty.
+	directory string
 }
 
 // leaseKey includes the calling process, so that no other one can replace the credentials of a binding.
@@ -60,21 +63,24 @@ type leaseKey struct {
 // boundLease is a lease whose processes are watched. The service's mutex guards it.
 type boundLease struct {
 	// caller has the credentials of the latest call, because a token can expire before the processes exit.
-	caller rpc.CallInfo
-	ttl    time.Duration
+	caller    rpc.CallInfo
+	ttl       time.Duration
+	processes []localProcess
 	// expiry ends the watch one TTL after the latest call.
 	expiry *time.Timer
 }
 
 // Register adds BindLease to router. conn must reach the other handlers of the process, and pass on the identity
 // in a call's context, as grpcbridge.NewLocalConn does. No lease is revoked after ctx has ended.
-func Register(ctx context.Context, router *rpc.Router, conn grpc.ClientConnInterface, logger *slog.Logger) {
-	s := &service{ctx: ctx, client: bindingpb.NewBindingsClient(conn), logger: logger}
+func Register(ctx context.Context, router *rpc.Router, conn grpc.ClientConnInterface, logger *slog.Logger) *Service {
+	s := &Service{ctx: ctx, client: bindingpb.NewBindingsClient(conn), logger: logger}
 	s.leases = map[leaseKey]*boundLease{}
+	s.callerCounts = map[int32]int{}
 	rpc.RegisterMethod(router, coordinationpb.Coordination_BindLease_FullMethodName, s.bindLease)
+	return s
 }
 
-func (s *service) bindLease(
+func (s *Service) bindLease(
 	ctx context.Context, request *coordinationpb.BindLeaseRequest,
 ) (*coordinationpb.BindLeaseResponse, error) {
 	caller := rpc.GetCallInfo(ctx)
@@ -86,6 +92,7 @@ func (s *service) bindLease(
 	if key.callerID == 0 {
 		return nil, errNoProcess
 	}
+	defer s.saveBinding(key)
 	update := &bindingpb.UpdateBindingRequest{Lease: key.leaseID, Binding: key.binding}
 	if bound := s.refreshLease(key, caller); bound != nil {
 		// Only apply knows whether the ID has been granted again, to a lease that has no binding yet.
@@ -96,7 +103,10 @@ func (s *service) bindLease(
 		s.setTTL(bound, time.Duration(response.TtlSeconds)*time.Second)
 		return &coordinationpb.BindLeaseResponse{}, nil
 	}
-	processes, err := openProcesses(int(key.callerID), request.Processes)
+	if !s.hasRoom(key.callerID) {
+		return nil, errTooManyLeases
+	}
+	processes, localProcesses, err := openProcesses(int(key.callerID), request.Processes)
 	if err != nil {
 		return nil, newFailure(coordinationpb.Failure_REASON_PROCESS_NOT_VISIBLE, "%v", err)
 	}
@@ -105,12 +115,23 @@ func (s *service) bindLease(
 		processes.closeFiles()
 		return nil, err
 	}
-	bound := &boundLease{caller: caller, ttl: time.Duration(response.TtlSeconds) * time.Second}
+	bound := &boundLease{caller: caller, ttl: time.Duration(response.TtlSeconds) * time.Second, processes: localProcesses}
 	return &coordinationpb.BindLeaseResponse{}, s.startWatch(key, bound, processes)
 }
 
+func (s *Service) hasRoom(callerID int32) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasRoomLocked(callerID)
+}
+
+// hasRoomLocked leaves the other processes at least as many bindings as callerID has.
+func (s *Service) hasRoomLocked(callerID int32) bool {
+	return s.callerCounts[callerID] < maxLeaseCount-len(s.leases)
+}
+
 // refreshLease returns nil if key is not watched. Otherwise that continues for another TTL, with the credentials of caller.
-func (s *service) refreshLease(key leaseKey, caller rpc.CallInfo) *boundLease {
+func (s *Service) refreshLease(key leaseKey, caller rpc.CallInfo) *boundLease {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bound := s.leases[key]
@@ -118,7 +139,7 @@ func (s *service) refreshLease(key leaseKey, caller rpc.CallInfo) *boundLease {
 		return nil
 	}
 	if !bound.expiry.Stop() {
-		delete(s.leases, key)
+		s.deleteLeaseLocked(key)
 		return nil
 	}
 	bound.caller = caller
@@ -127,7 +148,7 @@ func (s *service) refreshLease(key leaseKey, caller rpc.CallInfo) *boundLease {
 }
 
 // setTTL continues the watch of bound for ttl, unless it has ended.
-func (s *service) setTTL(bound *boundLease, ttl time.Duration) {
+func (s *Service) setTTL(bound *boundLease, ttl time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bound.expiry.Stop() {
@@ -137,7 +158,7 @@ func (s *service) setTTL(bound *boundLease, ttl time.Duration) {
 }
 
 // startWatch takes over processes.
-func (s *service) startWatch(key leaseKey, bound *boundLease, processes processSet) error {
+func (s *Service) startWatch(key leaseKey, bound *boundLease, processes processSet) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.leases[key] != nil {
@@ -145,11 +166,12 @@ func (s *service) startWatch(key leaseKey, bound *boundLease, processes processS
 		processes.closeFiles()
 		return nil
 	}
-	if len(s.leases) == maxLeaseCount {
+	if !s.hasRoomLocked(key.callerID) {
 		processes.closeFiles()
 		return errTooManyLeases
 	}
 	s.leases[key] = bound
+	s.callerCounts[key.callerID]++
 	ctx, cancel := context.WithCancel(s.ctx)
 	bound.expiry = time.AfterFunc(bound.ttl, cancel)
 	context.AfterFunc(ctx, processes.closeFiles)
@@ -163,17 +185,26 @@ func (s *service) startWatch(key leaseKey, bound *boundLease, processes processS
 	return nil
 }
 
-func (s *service) removeLease(key leaseKey, bound *boundLease) {
+func (s *Service) removeLease(key leaseKey, bound *boundLease) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bound.expiry.Stop()
 	if s.leases[key] == bound {
-		delete(s.leases, key)
+		s.deleteLeaseLocked(key)
 	}
 }
 
+func (s *Service) deleteLeaseLocked(key leaseKey) {
+	delete(s.leases, key)
+	s.callerCounts[key.callerID]--
+	if s.callerCounts[key.callerID] == 0 {
+		delete(s.callerCounts, key.callerID)
+	}
+	s.removeSavedBindingLocked(key)
+}
+
 // revokeLease repeats the revocation during an outage, until ctx ends. The lease then expires by itself.
-func (s *service) revokeLease(ctx context.Context, key leaseKey, bound *boundLease) {
+func (s *Service) revokeLease(ctx context.Context, key leaseKey, bound *boundLease) {
 	s.mutex.Lock()
 	ctx = rpc.WithCallInfo(ctx, bound.caller)
 	s.mutex.Unlock()

@@ -32,9 +32,7 @@ func requireLeaseEnd(t *testing.T, stock *clientv3.Client, leaseID clientv3.Leas
 	}
 }
 
-// `quorate lock` binds its lease once its guard exists, which is after the grant.
-func TestKnownIssueKilledWaiterOfReleaseAtExitStaysInQueue(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestKilledWaiterOfReleaseAtExitLeavesQueue(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	_, address := startHostProxy(t, c)
@@ -47,8 +45,23 @@ func TestKnownIssueKilledWaiterOfReleaseAtExitStaysInQueue(t *testing.T) {
 	requireLeaseEnd(t, stock, clientv3.LeaseID(newest.Lease))
 }
 
-func TestKnownIssueExitAfterProxyRestartDoesNotEndLease(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestKilledIdleWorkerOfReleaseAtExitLeavesQueue(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	_, address := startHostProxy(t, c)
+	stock, store := c.NewClient(), openLibrary(t, client.Config{Endpoints: c.GetEndpoints()})
+	testutil.RequireResult(store.Queue("jobs").Submit(t.Context(), client.Item{ID: "first"}))(t)
+	worker := cluster.NewProcess(t, "worker", "queue", "work", "jobs", "--release-at-exit", "--ttl", "10m",
+		"--output-prefix", "results/", "--endpoints", address, "--", "echo", "done")
+	worker.Start()
+	cluster.WaitForKeyCount(t, stock, "results/", 1)
+	cluster.WaitForKeyCount(t, stock, "jobs/", 1)
+	waiting := testutil.RequireResult(stock.Get(t.Context(), "jobs/", clientv3.WithPrefix()))(t).Kvs[0]
+	worker.Kill()
+	requireLeaseEnd(t, stock, clientv3.LeaseID(waiting.Lease))
+}
+
+func TestExitAfterProxyRestartEndsLease(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	proxy, address := startHostProxy(t, c)
@@ -66,9 +79,7 @@ func TestKnownIssueExitAfterProxyRestartDoesNotEndLease(t *testing.T) {
 	requireLeaseEnd(t, stock, leaseID)
 }
 
-// The limit of bindings is that of the proxy, with no share for each calling process.
-func TestKnownIssueOneProcessUsesAllBindingsOfProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestOneProcessCannotUseAllBindingsOfProxy(t *testing.T) {
 	t.Parallel()
 	const maxBindingCount = 16384
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
