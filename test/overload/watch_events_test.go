@@ -109,8 +109,7 @@ func TestLargeReadsStarveNoObserverOfTheirClient(t *testing.T) {
 	testutil.WaitUntil(t, "the proclaimed value and all events have arrived", func() bool { return hasValue.Load() && f.eventCount.Load() == 2*putCount })
 }
 
-func TestKnownIssueEventsLoseTheirShareBesideLargeReads(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestEventsKeepTheirShareBesideLargeReads(t *testing.T) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
@@ -123,8 +122,7 @@ func TestKnownIssueEventsLoseTheirShareBesideLargeReads(t *testing.T) {
 	f.checkMissingEvents(t, putCount, maxMissingCount)
 }
 
-func TestKnownIssueBurstOfLargeReadsEndsLeaseOfItsClient(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestBurstOfLargeReadsEndsNoLeaseOfItsClient(t *testing.T) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
@@ -138,8 +136,7 @@ func TestKnownIssueBurstOfLargeReadsEndsLeaseOfItsClient(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnreadStreamStarvesWatchBesideLargeReads(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestUnreadStreamStarvesNoWatchBesideLargeReads(t *testing.T) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return
@@ -157,8 +154,7 @@ func TestKnownIssueUnreadStreamStarvesWatchBesideLargeReads(t *testing.T) {
 	f.checkMissingEvents(t, putCount, maxMissingCount)
 }
 
-func TestKnownIssueRangeStreamsBesideLargeReadsEndLeaseOfTheirClient(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestRangeStreamsBesideLargeReadsEndNoLeaseOfTheirClient(t *testing.T) {
 	t.Parallel()
 	if cluster.RerunInNetworkNamespace(t) {
 		return

@@ -30,3 +30,9 @@ func (s *Stream) UseLinearTimeouts() {
 	// A Unix socket has no such option.
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 }
+
+// LimitUnsentBytes makes the socket full while about byteCount bytes wait in it for the link. Those in flight do not count.
+func (s *Stream) LimitUnsentBytes(byteCount int) {
+	// A Unix socket has no such option.
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}

@@ -49,6 +49,8 @@ type writerState struct {
 	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
 	isSocketFull bool
 	isReadPaused bool
+	// hasUrgentStreams is set by recordUrgentStreamLocked.
+	hasUrgentStreams bool
 	// scheduledQueue is the queue in which a flush was last scheduled.
 	scheduledQueue *FlushQueue
 	// delayedQueue is the first delayed queue that has added to output.
@@ -63,8 +65,8 @@ type writerState struct {
 
 	// blockedStreamIDs lists streams with pending bytes and an open window. It may name ended streams.
 	blockedStreamIDs []uint32
-	// pendingBytes is the sum of the streams' pending bytes, and pendingUnaryBytes that of unary calls.
-	pendingBytes, pendingUnaryBytes int
+	// pendingBytes is the sum of the streams' pending bytes, pendingUnaryBytes that of unary calls, and pendingPartBytes that of streams with sendsParts.
+	pendingBytes, pendingUnaryBytes, pendingPartBytes int
 	// chargedBytes is the part of the server's output budget that the connection holds.
 	chargedBytes int
 	// progressBytes counts the message bytes that flow control has released since the server last reclaimed output.
@@ -132,6 +134,9 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 func (c *connection) drainBlockedStreamsLocked() {
 	// New messages can keep output above writableOutputBytes, so each write has room for one quantum.
 	limitBytes := max(writableOutputBytes, c.output.GetLength()+blockedStreamQuantumBytes)
+	if c.isLimitingBacklogLocked() {
+		limitBytes = c.output.GetLength() + maxOutputBacklogBytes
+	}
 	for remainingPromotionCount := maxPromotionsPerWrite; len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < limitBytes; remainingPromotionCount-- {
 		if remainingPromotionCount > 0 && !c.promotePartStreamLocked() {
 			remainingPromotionCount = 0
@@ -292,7 +297,7 @@ func (c *connection) finishWriteLocked() {
 	c.startEventHoldLocked()
 	backlogBytes := c.output.GetLength() + c.unsentBytes
 	// Only servers pause, because two paused peers would deadlock.
-	c.isReadPaused = c.isWriteBlocked && c.server != nil && backlogBytes+c.pendingUnaryBytes >= readPauseBytes
+	c.isReadPaused = c.isWriteBlocked && c.server != nil && backlogBytes+c.getPausingPendingBytesLocked() >= readPauseBytes
 	if err := c.socket.SetInterest(!c.isReadPaused, c.isWriteBlocked); err != nil {
 		c.requestCloseLocked(err)
 	}

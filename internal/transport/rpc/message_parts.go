@@ -28,7 +28,11 @@ func (s *stream) GetWritableBytes() int {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.sendsParts = true; !s.isSendClosed && !s.hasOutputRoomLocked() && !c.isWriteBlocked {
+	if !s.sendsParts {
+		s.sendsParts = true
+		c.pendingPartBytes += s.countedPendingBytes
+	}
+	if !s.isSendClosed && !s.hasOutputRoomLocked() && !c.isWriteBlocked {
 		// The backlog may consist of the caller's own unflushed messages.
 		c.writeOutputLocked()
 	}
@@ -39,9 +43,9 @@ func (s *stream) GetWritableBytes() int {
 		acceptedBytes := s.getSendableBytesLocked()
 		if c.pendingUnaryBytes > 0 {
 			// Waiting responses take the connection's windows before a callback can run, so the share must wait in pending too.
-			acceptedBytes = max(acceptedBytes, min(s.getStreamWindowLocked(), c.partShareBytes-(c.pendingBytes-c.pendingUnaryBytes)))
+			acceptedBytes = max(acceptedBytes, min(s.getStreamWindowLocked(), c.partShareBytes-c.pendingPartBytes))
 		}
-		return max(min(acceptedBytes, c.getMaxPartBytes(), s.getDirectOutputRoomLocked()), 1)
+		return max(min(acceptedBytes, c.getMaxPartBytes(), s.getDirectOutputRoomLocked(acceptedBytes)), 1)
 	}
 	s.needsWritable = true
 	s.enqueueWritableWaiterLocked()
@@ -55,7 +59,8 @@ func (s *stream) hasPendingRoomLocked() bool {
 func (s *stream) hasOutputRoomLocked() bool {
 	c := s.connection
 	if !s.sendsParts {
-		return c.hasOutputRoomLocked() || (!s.isUnary && c.hasMessageRoomLocked())
+		// No backlog of other streams holds up renewals, unless the output budget is exhausted.
+		return c.hasOutputRoomLocked() || (!s.isUnary && c.hasMessageRoomLocked()) || (s.carriesRenewals && !c.server.isOutputFull())
 	}
 	// Responses do not count, because their backlog can last for as long as the client makes calls.
 	// Parts wait in the same queue, so their share of it is their share of the link.
@@ -73,11 +78,14 @@ func (c *connection) hasMessageRoomLocked() bool {
 	return backlogBytes < writableOutputBytes && c.server != nil && !c.server.isOutputFull()
 }
 
-// getDirectOutputRoomLocked returns how many bytes s may add to output without waiting in pending. It may be negative.
-func (s *stream) getDirectOutputRoomLocked() int {
+// getDirectOutputRoomLocked returns how many of messageBytes s may add to output without waiting in pending. It may be negative.
+func (s *stream) getDirectOutputRoomLocked(messageBytes int) int {
 	c := s.connection
 	if s.sendsParts {
 		return maxDirectOutputBytes - min(c.outputPartBytes, c.output.GetLength())
+	}
+	if messageBytes > smallMessageBytes && c.isLimitingBacklogLocked() {
+		return maxOutputBacklogBytes - c.output.GetLength() - c.unsentBytes
 	}
 	return maxDirectOutputBytes - c.output.GetLength()
 }

@@ -57,6 +57,9 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 		return c.countControlFrame()
 	}
 	c.lastAcceptedStreamID = streamID
+	if s.carriesRenewals || s.carriesEvents {
+		c.recordUrgentStreamLocked()
+	}
 	if s.carriesRenewals {
 		c.enableByteWindowLocked()
 	} else if c.byteWindow.isEnabled {

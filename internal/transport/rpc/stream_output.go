@@ -83,7 +83,7 @@ func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) 
 func (s *stream) appendPartsLocked(prefix []byte, parts [][]byte, bodyBytes int) {
 	c, byteCount := s.connection, len(prefix)+bodyBytes
 	if byteCount > 0 && s.pending.GetLength() == 0 && c.progressPings.intervalBytes == 0 &&
-		byteCount <= min(c.output.MaxFrameBytes, s.getDirectOutputRoomLocked(), s.getSendableBytesLocked()) {
+		byteCount <= min(c.output.MaxFrameBytes, s.getDirectOutputRoomLocked(byteCount), s.getSendableBytesLocked()) {
 		previousBytes := c.output.GetLength()
 		payload := c.output.ExtendData(s.id, byteCount)
 		offset := copy(payload, prefix)
@@ -103,7 +103,7 @@ func (s *stream) appendPartsLocked(prefix []byte, parts [][]byte, bodyBytes int)
 // appendBytesLocked queues data, after which followingBytes of the same message will be queued.
 func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
 	c := s.connection
-	if roomBytes := s.getDirectOutputRoomLocked(); roomBytes > 0 && s.pending.GetLength() == 0 {
+	if roomBytes := s.getDirectOutputRoomLocked(len(data) + followingBytes); roomBytes > 0 && s.pending.GetLength() == 0 {
 		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
 	}
 	if len(data) > 0 {
@@ -129,6 +129,8 @@ func (s *stream) updatePendingLocked() {
 	s.countedPendingBytes += delta
 	if c.pendingBytes += delta; s.isUnary {
 		c.pendingUnaryBytes += delta
+	} else if s.sendsParts {
+		c.pendingPartBytes += delta
 	}
 	c.chargeOutputLocked()
 }
