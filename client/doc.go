@@ -83,7 +83,10 @@
 // If an endpoint is a replica's advertised address, the client also uses the members that join or become voters later.
 //
 // Renewals have a connection of their own, so they do not wait behind the client's large responses. One that is late by
-// 10% of the TTL is also sent on the main connection, and then to one more endpoint at every further 10%.
+// 10% of the TTL, or up to 25% after slow answers, is also sent on the main connection, and then to other endpoints.
+//
+// A slow cluster gets few handshakes. The spare and the renewals' connection are opened in advance only after a read
+// that took under 0.1 s, and each connection that is opened for a late answer doubles the wait for the next.
 //
 // Reads and the commands of locks are sent again. A delayed copy has no effect, so a Lock call that returned an error
 // cannot take the lock later.

@@ -26,13 +26,16 @@ const (
 	// One round proves nothing, because the replicas resume one after another after an election.
 	latencyMargin     = 10 * time.Millisecond
 	winningRoundCount = 3
-	// A spare whose probe exceeds probeTimeout is closed, so that the next one can reach another server of its endpoint.
+	// A spare whose probe fails or exceeds probeTimeout is closed if the budget allows it, so that the next one can reach
+	// another server of its endpoint.
 	probeTimeout = 5 * time.Second
 	// silenceTimeout, or a longer searchDelay, without an answer to a probe ends the requests on a link that the client has left.
 	silenceTimeout = 500 * time.Millisecond
 	// A spare is connected in advance, at a random time within maxWarmUpDelay. Only a failed or silent link
 	// justifies a handshake at once: when a cluster slows down, all its clients notice that at the same moment.
 	maxWarmUpDelay = 10 * time.Second
+	// maxUnloadedLatency is the latency of a probe above which a server gets no connection in advance.
+	maxUnloadedLatency = 100 * time.Millisecond
 	// rotationInterval is how long one spare is used for comparisons, in case it is as slow as the current link.
 	rotationInterval = 20 * time.Second
 	// minSpareCount makes it likely that one spare reaches a working server behind a load balancer.
@@ -53,6 +56,9 @@ type selector struct {
 	members          memberTracker
 	// endpointSpareCount counts the spares that are not learned.
 	endpointSpareCount int
+	budget             connectionBudget
+	// capacityCheckTime is the readClock time before which checkSpareCapacity sends no probe.
+	capacityCheckTime atomic.Int64
 	// spares belongs to the goroutine of runSearches, which probes them in this order.
 	spares []*spare
 }
@@ -74,6 +80,18 @@ type probeReply struct {
 	spare *spare
 	link  *link
 	err   error
+}
+
+// needsBudget reports whether the probe was late or refused on an open connection. The whole cluster may then be slow.
+func (r probeReply) needsBudget(current *link) bool {
+	switch {
+	case errors.Is(r.err, errProbeLate):
+		return true
+	case r.spare == nil:
+		return !current.isBroken.Load()
+	default:
+		return r.err != nil && r.link != nil
+	}
 }
 
 func startSelector(ctx context.Context, addresses []string, buildCredentials func() credentials.TransportCredentials) *selector {
@@ -133,6 +151,7 @@ func (s *selector) runSearches(ctx context.Context) {
 	warmUpTimer := time.NewTimer(rand.N(maxWarmUpDelay))
 	defer warmUpTimer.Stop()
 	defer s.closeSpares()
+	hasSearched := false
 	for rotationTime := readClock() + rotationInterval; ; {
 		select {
 		case <-ctx.Done():
@@ -142,10 +161,12 @@ func (s *selector) runSearches(ctx context.Context) {
 			continue
 		case <-warmUpTimer.C:
 			s.updateSpares()
-			s.warmUpSpare(ctx)
+			s.warmUpSpare(ctx, hasSearched)
+			hasSearched = false
 			warmUpTimer.Reset(rand.N(maxWarmUpDelay))
 			continue
 		case <-s.searchRequests:
+			hasSearched = hasSearched || !s.current.Load().isBroken.Load()
 		}
 		s.updateSpares()
 		current := s.current.Load()
@@ -167,10 +188,28 @@ func (s *selector) runSearches(ctx context.Context) {
 	}
 }
 
-func (s *selector) warmUpSpare(ctx context.Context) {
-	if len(s.spares) > 1 && !s.spares[0].isWarm() && !s.current.Load().isBroken.Load() {
+// warmUpSpare opens a spare beside a slow server only if hasLateRequests, because they may need it to leave that server.
+func (s *selector) warmUpSpare(ctx context.Context, hasLateRequests bool) {
+	if len(s.spares) == 1 || s.spares[0].isWarm() || s.current.Load().isBroken.Load() {
+		return
+	}
+	if hasLateRequests || s.checkSpareCapacity(ctx) {
 		s.startProbe(ctx, s.spares[0])
 	}
+}
+
+// checkSpareCapacity precedes a connection that no request needs yet. It reports whether the current server answers a
+// probe within maxUnloadedLatency. After one that it does not, it returns false for about maxWarmUpDelay.
+func (s *selector) checkSpareCapacity(ctx context.Context) bool {
+	current := s.current.Load()
+	if current.isBroken.Load() || readClock() < time.Duration(s.capacityCheckTime.Load()) {
+		return false
+	}
+	if current.sendProbe(ctx, maxUnloadedLatency) == nil {
+		return true
+	}
+	s.capacityCheckTime.Store(int64(readClock() + addJitter(maxWarmUpDelay)))
+	return false
 }
 
 func (s *selector) moveToSpare(ctx context.Context, target *spare) {
@@ -200,6 +239,8 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 	replies := make(chan probeReply, len(s.spares)+1)
 	probes.Go(func() { replies <- probeReply{err: current.sendProbe(ctx, probeTimeout)} })
 	hasCurrentAnswered, hasCurrentFailed, spareCounts := false, false, map[uint64]int{}
+	// needsBudget is false from the end of a connection until the next one is opened.
+	needsBudget := true
 	delay := s.getSearchDelay()
 	if !s.spares[0].isWarm() {
 		delay = max(delay, spareInterval)
@@ -239,8 +280,11 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 				best = reply.spare
 			}
 		}
+		needsBudget = needsBudget && reply.needsBudget(current)
+		startedCount = s.findAllowedSpare(startedCount, needsBudget)
 		if startedCount < len(s.spares) {
 			next := s.spares[startedCount]
+			needsBudget = needsBudget || !next.isWarm()
 			startedCount, pendingCount = startedCount+1, pendingCount+1
 			probes.Go(func() { replies <- s.probeSpare(clientCtx, ctx, next) })
 		}
@@ -249,6 +293,16 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 		return nil, false
 	}
 	return best, false
+}
+
+// findAllowedSpare returns the index of the first spare from startIndex on that is warm or may connect, or len(s.spares).
+func (s *selector) findAllowedSpare(startIndex int, needsBudget bool) int {
+	for index := startIndex; index < len(s.spares); index++ {
+		if s.spares[index].isWarm() || !needsBudget || s.budget.tryAcquire(spareInterval) {
+			return index
+		}
+	}
+	return len(s.spares)
 }
 
 // probeSpare leaves the probe running if searchCtx ends first, so that a short search does not waste a handshake.
@@ -286,6 +340,9 @@ func (s *selector) probeOrOpenLink(ctx context.Context, l *link, address string)
 		}
 	}
 	if err = s.probeLink(ctx, l); err == nil || outcome.IsOverload(err) {
+		return l, err
+	}
+	if !l.isBroken.Load() && !s.budget.tryAcquire(spareInterval) {
 		return l, err
 	}
 	if l.channel.Close(); l.isBroken.Load() && !isNew {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,14 +14,19 @@ import (
 
 // renewer sends renewals on a connection of their own, where they do not wait behind the client's large responses.
 // A late renewal is hedged: it is also sent on the client's main connection, and then on new connections to other
-// endpoints.
+// endpoints, as far as its budget allows.
 type renewer struct {
 	connection *connection
 	// loginSlot is that of all renewal links, so that hedging does not multiply the logins at an overloaded cluster.
 	loginSlot *semaphore.Weighted
+	// budget is not the selector's, whose probes wait behind a proxy's writes and would use it up.
+	budget connectionBudget
+	// latency is that of the latest successful attempt.
+	latency atomic.Int64
 
 	mutex sync.Mutex
-	// primary is nil until a renewal needs it. alternative is nil unless a renewal was late on both other connections.
+	// primary is nil until a renewal needs it, and has no connection while the server is too slow for a handshake.
+	// alternative is nil unless a renewal was late on both other connections.
 	primary, alternative *link
 	// These are readClock times. They bound the rate of handshakes for any number of leases.
 	primaryOpenTime, alternativeOpenTime time.Duration
@@ -32,10 +38,16 @@ type renewer struct {
 var assumedIdentity = &serverIdentity{}
 
 // renewLease returns the first definite answer, or the cause of the end of s. It adds an attempt at every hedgeDelay.
-func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) renewal {
+// The first of those waits longer if the previous answer was slow too, because a saturated cluster would only get slower.
+func (r *renewer) renewLease(s *Session, hedgeDelay time.Duration) (answer renewal) {
 	primary := r.getPrimary(s.cluster, hedgeDelay)
-	ticker := time.NewTicker(hedgeDelay)
+	ticker := time.NewTicker(hedgeDelay + min(2*time.Duration(r.latency.Load()), hedgeDelay*3/2))
 	defer ticker.Stop()
+	defer func() {
+		if answer.err == nil {
+			r.latency.Store(int64(readClock() - answer.sendTime))
+		}
+	}()
 	stream := primary.renewals.Load()
 	if stream == nil || primary.identity.Load() == assumedIdentity {
 		return r.renewWithHedging(s, primary, nil, ticker, hedgeDelay)
@@ -69,6 +81,13 @@ func (r *renewer) renewWithHedging(
 	}()
 	hedge := sync.OnceFunc(func() { go r.renewOnMainConnection(ctx, s, answers) })
 	isLate := lateAnswers != nil
+	reportLateness := func() {
+		ticker.Reset(hedgeDelay)
+		r.connection.selector.requestSearch()
+	}
+	if isLate {
+		reportLateness()
+	}
 	var attemptedAlternative *link
 	for failure := primaryFailed; ; {
 		if isLate {
@@ -84,6 +103,7 @@ func (r *renewer) renewWithHedging(
 		case <-failure:
 			failure = nil
 		case <-ticker.C:
+			reportLateness()
 			if !isLate {
 				break
 			}
@@ -112,7 +132,8 @@ func forwardSuccess(ctx context.Context, source <-chan renewal, answers chan<- r
 
 func (r *renewer) renewOnMainConnection(ctx context.Context, s *Session, answers chan<- renewal) {
 	var answer renewal
-	err := r.connection.sendRequest(ctx, true, r.buildSender(s.leaseID, &answer))
+	// sendRequest would start a search after 30 ms, which a renewal does not need.
+	err := r.connection.retryAttempts(ctx, true, r.buildSender(s.leaseID, &answer))
 	deliverAnswer(ctx, renewal{sendTime: answer.sendTime, response: answer.response, err: err}, answers)
 }
 
@@ -189,8 +210,8 @@ func (r *renewer) selectPrimary(
 	r.alternative = nil
 }
 
-// getPrimary opens a link to the endpoint of the main connection if it has none. It keeps a broken one that is younger
-// than hedgeDelay, so that renewals go to the main connection.
+// getPrimary opens a link to the endpoint of the main connection if it has none. It returns a broken one, so that
+// renewals go to the main connection, if that server is slow or the last link is younger than hedgeDelay.
 func (r *renewer) getPrimary(c *cluster, hedgeDelay time.Duration) *link {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -199,18 +220,23 @@ func (r *renewer) getPrimary(c *cluster, hedgeDelay time.Duration) *link {
 		retireLink(r.primary)
 		address := r.connection.selector.current.Load().address
 		r.addressIndex = slices.Index(r.connection.selector.members.listAddresses(), address)
-		r.primary = r.openLink(c, address)
+		if r.connection.selector.checkSpareCapacity(c.ctx) {
+			r.primary = r.openLink(c, address)
+		} else {
+			r.primary = newBrokenLink(c)
+		}
 		r.primaryOpenTime = readClock()
 	}
 	return r.primary
 }
 
-// getAlternative opens a link to the next endpoint unless the last one is younger than hedgeDelay.
-// It returns nil if that one has been retired.
+// getAlternative opens a link to the next endpoint unless the last one is younger than hedgeDelay or the budget
+// is exhausted. It returns nil if that one has been retired.
 func (r *renewer) getAlternative(c *cluster, hedgeDelay time.Duration) *link {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.alternative != nil && r.alternative.cluster != c || isOpeningDue(r.alternativeOpenTime, hedgeDelay) {
+	if r.alternative != nil && r.alternative.cluster != c ||
+		isOpeningDue(r.alternativeOpenTime, hedgeDelay) && r.budget.tryAcquire(hedgeDelay) {
 		retireLink(r.alternative)
 		addresses := r.connection.selector.members.listAddresses()
 		r.addressIndex = (r.addressIndex + 1) % len(addresses)
@@ -230,16 +256,21 @@ func (r *renewer) openLink(c *cluster, address string) *link {
 	l, err := newLink(address, r.connection.selector.buildCredentials())
 	if err != nil {
 		// The main connection reports an invalid address.
-		l = &link{}
-		l.isBroken.Store(true)
+		return newBrokenLink(c)
 	}
 	l.cluster = c
 	l.loginSlot = r.loginSlot
 	l.identity.Store(assumedIdentity)
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
-	if err == nil {
-		context.AfterFunc(l.ctx, func() { l.channel.Close() })
-	}
+	context.AfterFunc(l.ctx, func() { l.channel.Close() })
+	return l
+}
+
+// newBrokenLink returns a link without a connection.
+func newBrokenLink(c *cluster) *link {
+	l := &link{cluster: c}
+	l.isBroken.Store(true)
+	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	return l
 }
 

@@ -109,5 +109,32 @@ def test_leases_share_new_connections_during_outage(deployment: Deployment, monk
     replica.kill()
     start_time = time.monotonic()
     wait_until(lambda: not any(session.is_valid() for session in sessions))
-    # One link may replace a broken one in each 1% of the TTL.
     assert 0 < open_link.call_count < 20 * (time.monotonic() - start_time)
+
+
+def test_slow_server_gets_no_further_connection(deployment: Deployment, monkeypatch: pytest.MonkeyPatch) -> None:
+    deployment.start_replica()
+    # The relay needs a listening replica.
+    deployment.open_client().close()
+    open_link = mock.Mock(wraps=_RenewalLink)
+    monkeypatch.setattr("quorate._renewer._RenewalLink", open_link)
+    # Only a hedge could justify a connection.
+    monkeypatch.setattr("quorate._renewer._HEDGE_FRACTION", 1)
+    with quorate.Client(deployment.start_relay(lambda _: 0.2), ttl=10, request_timeout=TIMEOUT) as client:
+        client.open_session()
+        (services,) = client._registry._services.values()
+        wait_until(lambda: services.renewer._latency)
+        assert open_link.call_count == 0
+
+
+def test_late_renewals_open_few_connections(deployment: Deployment, monkeypatch: pytest.MonkeyPatch) -> None:
+    replica = deployment.start_replica()
+    # The 5 s between a renewal and its deadline then have 50 hedges.
+    monkeypatch.setattr("quorate._renewer._HEDGE_FRACTION", 0.01)
+    session = deployment.open_client(10).open_session()
+    open_link = mock.Mock(wraps=_RenewalLink)
+    monkeypatch.setattr("quorate._renewer._RenewalLink", open_link)
+    replica.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not session.is_valid())
+    replica.send_signal(signal.SIGCONT)
+    assert open_link.call_count <= 12

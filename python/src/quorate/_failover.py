@@ -12,6 +12,7 @@ from typing import Generic
 from google.protobuf.message import Message
 
 from ._cluster import Cluster
+from ._connection_budget import ConnectionBudget
 from ._context import Context, Flag, jitter, read_clock
 from ._link import Link, Metadata, Response
 from ._members import MemberTracker
@@ -27,6 +28,7 @@ _WINNING_ROUND_COUNT = 3
 _PROBE_TIMEOUT = 5.0
 _SILENCE_TIMEOUT = 0.5
 _MAX_WARM_UP_DELAY = 10.0
+_MAX_UNLOADED_LATENCY = 0.1
 _ROTATION_INTERVAL = 20.0
 _MIN_SPARE_COUNT = 4
 
@@ -34,16 +36,17 @@ _MIN_SPARE_COUNT = 4
 class _Probe:
     """A call of Link.probe_server in the background."""
 
-    def __init__(self, context: Context, link: Link, is_spare: bool = False) -> None:
+    def __init__(self, context: Context, link: Link, budget: ConnectionBudget | None = None) -> None:
+        """With a budget, the link is a spare, which is replaced after a failed probe if the budget allows it."""
         self.link = link
         self.ended = Flag()
         self.error: RequestError | None = None
-        context.start_task(self._run_call(is_spare))
+        context.start_task(self._run_call(budget))
 
-    async def _run_call(self, is_spare: bool) -> None:
+    async def _run_call(self, budget: ConnectionBudget | None) -> None:
         self.error = await self.link.probe_server(_PROBE_TIMEOUT)
         self.ended.set()
-        if is_spare and not self.has_answer():
+        if budget and not self.has_answer() and not self.link.is_broken and budget.try_acquire(_SPARE_INTERVAL):
             self.link.is_broken = True
 
     def has_answer(self) -> bool:
@@ -75,6 +78,8 @@ class Selector:
         self._raised_delay = 0.0
         self._raise_time = 0.0
         self._search_requested = Flag()
+        self._capacity_check_time = 0.0
+        self._budget = ConnectionBudget()
         self.last_failure = "no endpoint has answered"
         self.current = open_link(addresses[0], Cluster(context))
         self.current.is_broken = True
@@ -105,6 +110,15 @@ class Selector:
         finally:
             timer.cancel()
 
+    async def check_spare_capacity(self) -> bool:
+        """Return whether the current server is fast enough for a connection that no request needs yet."""
+        if self.current.is_broken or read_clock() < self._capacity_check_time:
+            return False
+        if await self.current.probe_server(_MAX_UNLOADED_LATENCY) is None:
+            return True
+        self._capacity_check_time = read_clock() + _MAX_WARM_UP_DELAY * jitter.uniform(0.5, 1.5)
+        return False
+
     def _get_search_delay(self) -> float:
         decay = math.pow(0.5, (read_clock() - self._raise_time) / _SEARCH_DELAY_HALF_LIFE)
         return max(self._raised_delay * decay, _MIN_SEARCH_DELAY)
@@ -120,23 +134,28 @@ class Selector:
     async def _run_searches(self) -> None:
         warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
         has_alternative = len(self._spare_addresses) > 1
+        has_searched = False
         while not self._context.has_ended():
             if read_clock() >= warm_up_time:
                 self._update_spares()
                 warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
-                if has_alternative and not self._has_warm_spare() and not self.current.is_broken:
+                needs_spare = has_alternative and not self._is_warm(self._first_index) and not self.current.is_broken
+                # Late requests may need the spare to leave a slow server.
+                if needs_spare and (has_searched or await self.check_spare_capacity()):
                     self._probe_spare(self._first_index)
+                has_searched = False
             if await self._context.wait_for_flag(self._search_requested, timeout=warm_up_time - read_clock()):
                 self._search_requested.clear()
                 self._update_spares()
+                has_searched = has_searched or not self.current.is_broken
                 if self.current.cluster.context.has_ended():
                     self.current.is_broken = True
                 if (self.current.is_broken or has_alternative) and (best := await self._find_better_link()):
                     self._move_to_link(best)
                 await self._context.sleep_unless_ended(_MIN_SEARCH_DELAY)
 
-    def _has_warm_spare(self) -> bool:
-        return self._first_index in self._spares and not self._spares[self._first_index].is_broken
+    def _is_warm(self, index: int) -> bool:
+        return index in self._spares and not self._spares[index].is_broken
 
     def _update_spares(self) -> None:
         """Give each joined member a spare. Departed endpoints stay, because a restored cluster may use them."""
@@ -156,22 +175,26 @@ class Selector:
     async def _find_better_link(self) -> Link | None:
         """Return a link of a restored cluster only if the client's own is silent, and most spares have the same one."""
         current_probe = _Probe(self._context, self.current)
-        await self._wait_for_probes([current_probe], 0 if self._has_warm_spare() else _SPARE_INTERVAL)
+        await self._wait_for_probes([current_probe], 0 if self._is_warm(self._first_index) else _SPARE_INTERVAL)
         if current_probe.has_answer():
             return None
         pending: dict[_Probe, int] = {}
         spare_counts: collections.Counter[int] = collections.Counter()
         best = None
-        indexes = self._order_spares()
-        remaining_count = len(indexes)
-        while (pending or remaining_count) and not self._context.has_ended():
-            if remaining_count:
-                index = indexes[-remaining_count]
+        remaining = collections.deque(self._order_spares())
+        # It is False from the end of a connection until the next one is opened.
+        needs_budget = not self.current.is_broken
+        while (pending or remaining) and not self._context.has_ended():
+            if (index := self._take_allowed_spare(remaining, needs_budget)) is not None:
+                needs_budget = needs_budget or not self._is_warm(index)
                 pending[self._probe_spare(index)] = index
-                remaining_count -= 1
-            ended = await self._wait_for_probes(pending, _SPARE_INTERVAL)
-            if not ended and (not remaining_count or current_probe.has_answer()):
+            if not pending:
                 break
+            ended = await self._wait_for_probes(pending, _SPARE_INTERVAL)
+            if not ended and (not remaining or current_probe.has_answer()):
+                break
+            # After a probe that is late or refused on an open connection, the whole cluster may be slow.
+            needs_budget = needs_budget and all(probe.error and not probe.link.is_broken for probe in ended)
             for probe in ended:
                 index = pending.pop(probe)
                 if probe.error:
@@ -187,6 +210,14 @@ class Selector:
                     if spare_counts[cluster_id] > self._endpoint_spare_count // 2:
                         best = probe.link
         return None if current_probe.has_answer() else best
+
+    def _take_allowed_spare(self, indexes: collections.deque[int], needs_budget: bool) -> int | None:
+        """Remove indexes up to the first whose spare is warm or may connect, and return that one."""
+        while indexes:
+            index = indexes.popleft()
+            if self._is_warm(index) or not needs_budget or self._budget.try_acquire(_SPARE_INTERVAL):
+                return index
+        return None
 
     def _choose_first_spare(self, answered_index: int, should_move: bool) -> None:
         """Let the next search start with the spare that has answered, which needs no handshake."""
@@ -231,7 +262,7 @@ class Selector:
         if not link or link.is_broken:
             link = self.open_link(self._spare_addresses[index], self.current.cluster)
             self._spares[index] = link
-        return _Probe(self._context, link, is_spare=True)
+        return _Probe(self._context, link, self._budget)
 
     async def _is_faster(self, candidate: Link) -> bool:
         for _ in range(_WINNING_ROUND_COUNT):

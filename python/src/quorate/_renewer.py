@@ -9,6 +9,7 @@ import math
 from . import _coordination_pb2 as coordination
 from ._cluster import Cluster
 from ._connection import MAX_RETRY_DELAY, MIN_RETRY_DELAY, Connection
+from ._connection_budget import ConnectionBudget
 from ._context import Context, Flag, jitter, read_clock
 from ._lease import Lease
 from ._link import COORDINATION_SERVICE, Link, Metadata
@@ -21,9 +22,7 @@ RENEW_FRACTION = 0.2
 # The period of the checks for renewals and deadlines. They poll, because timers ignore host suspension.
 _POLL_FRACTION = 0.02
 # After this time without an answer, the renewal is also sent on another connection.
-_HEDGE_FRACTION = 0.05
-# The minimum interval between links that replace a broken one, for any number of leases.
-_REOPENING_FRACTION = 0.01
+_HEDGE_FRACTION = 0.1
 # The pause after a rejection, such as a denied permission.
 _REJECTION_FRACTION = 0.1
 # The limit of leases that are being renewed. More would wait in this process, and so look like a slow server.
@@ -35,7 +34,6 @@ class _RenewalLink:
 
     def __init__(self, link: Link) -> None:
         self.link = link
-        self.open_time = read_clock()
         self.attempt_count = 0
         link.use_context.start_task(self._verify_server())
 
@@ -61,8 +59,16 @@ class Renewer:
         self._renewal_slots = asyncio.Semaphore(_MAX_RENEWAL_COUNT)
         self._poll_interval = math.inf
         self._address_index = -1
-        # The link for new attempts. An earlier one stays open until its attempts have ended.
+        # The link for first attempts, which otherwise use the main connection. Other links stay open until their
+        # attempts have ended.
         self._preferred: _RenewalLink | None = None
+        self._alternative: _RenewalLink | None = None
+        # The selector's probes wait behind a proxy's writes, and would use up a shared budget.
+        self._budget = ConnectionBudget()
+        self._opening_mutex = asyncio.Lock()
+        self._opening_time = -math.inf
+        # The latency of the latest successful attempt.
+        self._latency = 0.0
         cluster.context.add_callback(lambda _: self._prefer_link(None))
         cluster.context.start_task(self._monitor_deadlines())
 
@@ -104,87 +110,112 @@ class Renewer:
             self._idle_leases.add(lease)
 
     async def _hedge_attempts(self, lease: Lease) -> RequestError | None:
-        """Send attempts until a server answers one, or the lease ends. Return the answer if it is a rejection."""
+        """Add attempts until a server answers one, or the lease ends. Return the answer if it is a rejection.
+
+        They use the preferred link, then the main connection, and then links to other endpoints.
+        """
         hedge_delay = _HEDGE_FRACTION * lease.ttl
-        retry_delay = MIN_RETRY_DELAY
-        # The links with an unanswered attempt, and the first answer: None or a rejection.
-        busy_links: set[_RenewalLink] = set()
+        # None stands for the main connection.
+        attempted_links: set[_RenewalLink | None] = set()
+        # The first answer: None or a rejection.
         answers: list[RequestError | None] = []
-        has_result = Flag()
 
-        async def run_attempt(context: Context, renewal_link: _RenewalLink) -> None:
-            error = await self._send_renewal(context, renewal_link, lease)
-            if not answers and (error is None or (is_definite(error) and not renewal_link.link.is_broken)):
-                answers.append(error)
-                self._prefer_link(renewal_link)
-            busy_links.discard(renewal_link)
-            renewal_link.attempt_count -= 1
-            self._close_if_unused(renewal_link)
-            has_result.set()
-
-        with Context(lease.context) as context:
-            suspect = None
-            while not answers and not context.has_ended():
-                if (reopening_delay := self._get_reopening_delay(lease)) > 0:
-                    await context.sleep_unless_ended(reopening_delay)
-                    continue
-                renewal_link = self._choose_link(suspect, hedge_delay)
-                if renewal_link not in busy_links:
-                    busy_links.add(renewal_link)
+        def start_attempts(renewal_link: _RenewalLink | None) -> None:
+            if renewal_link not in attempted_links and not context.has_ended():
+                attempted_links.add(renewal_link)
+                if renewal_link:
                     renewal_link.attempt_count += 1
-                    context.start_task(run_attempt(context, renewal_link))
-                has_result.clear()
-                if await context.wait_for_flag(has_result, timeout=hedge_delay) and not answers:
-                    await context.sleep_unless_ended(jitter.uniform(retry_delay / 2, retry_delay))
-                    retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY, hedge_delay)
-                suspect = renewal_link
+                context.start_task(run_attempts(renewal_link))
+
+        async def run_attempts(renewal_link: _RenewalLink | None) -> None:
+            is_answered, rejection = await self._renew_on_link(context, renewal_link, lease)
+            if not is_answered:
+                start_attempts(None)
+            elif not answers:
+                answers.append(rejection)
+                has_answer.set()
+                if renewal_link or self._preferred in attempted_links:
+                    self._prefer_link(renewal_link)
+            if renewal_link:
+                renewal_link.attempt_count -= 1
+                self._close_if_unused(renewal_link)
+
+        has_answer = Flag()
+        with Context(lease.context) as context:
+            await self._open_preferred_link(hedge_delay)
+            start_attempts(self._preferred)
+            # After a slow answer the first hedge waits longer, because a saturated cluster would only get slower.
+            delay = hedge_delay + min(2 * self._latency, 1.5 * hedge_delay)
+            while not await context.wait_for_flag(has_answer, timeout=delay) and not context.has_ended():
+                delay = hedge_delay
+                self._connection.selector.request_search()
+                start_attempts(self._choose_alternative(hedge_delay) if None in attempted_links else None)
         return next(iter(answers), None)
 
-    async def _send_renewal(self, context: Context, renewal_link: _RenewalLink, lease: Lease) -> RequestError | None:
+    async def _renew_on_link(
+        self, context: Context, renewal_link: _RenewalLink | None, lease: Lease
+    ) -> tuple[bool, RequestError | None]:
+        """Return whether a server has answered, and its rejection. Without renewal_link, follow the main connection."""
+        selector = self._connection.selector
+        retry_delay = MIN_RETRY_DELAY
+        while not context.has_ended() and not (renewal_link and renewal_link.link.is_broken):
+            link = renewal_link.link if renewal_link else selector.current
+            with Context(context, link.use_context) as link_context:
+                if not link.is_broken:
+                    error = await self._send_renewal(link_context, link, lease)
+                    if error is None or (is_definite(error) and not link.is_broken):
+                        return True, error
+                if not renewal_link and not link_context.has_ended():
+                    selector.request_search()
+                await link_context.sleep_unless_ended(jitter.uniform(retry_delay / 2, retry_delay))
+            retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY, _HEDGE_FRACTION * lease.ttl)
+        return False, None
+
+    async def _send_renewal(self, context: Context, link: Link, lease: Lease) -> RequestError | None:
         async def send_attempt(link: Link, metadata: Metadata) -> None:
             send_time = read_clock()
             # A renewal is a log entry, so only a rolled-back cluster answers it with a lower revision.
-            min_revision = 0 if link.identity else link.cluster.highest_revision
+            is_verified = link.identity and link is not self._connection.selector.current
+            min_revision = 0 if is_verified else link.cluster.highest_revision
             request = coordination.RenewRequest(lease=lease.id)
             response = await link.call_method(
                 context, COORDINATION_SERVICE + "Renew", request, coordination.RenewResponse, metadata
             )
             if response.header.revision < min_revision:
                 raise build_refusal(f"the renewal has revision {response.header.revision}, expected {min_revision}")
+            self._latency = read_clock() - send_time
             lease.record_renewal(response, send_time)
 
         try:
-            await self._connection.send_with_token(context, renewal_link.link, send_attempt)
+            await self._connection.send_with_token(context, link, send_attempt)
         except RequestError as error:
             return error
         return None
 
-    def _get_reopening_delay(self, lease: Lease) -> float:
-        if not self._preferred or not self._preferred.link.is_broken:
-            return 0
-        return self._preferred.open_time + min(_REOPENING_FRACTION * lease.ttl, MAX_RETRY_DELAY) - read_clock()
-
-    def _choose_link(self, suspect: _RenewalLink | None, hedge_delay: float) -> _RenewalLink:
-        """Return the link for an attempt. suspect is that of the previous attempt, which is late or has failed."""
+    async def _open_preferred_link(self, hedge_delay: float) -> None:
+        """Open a link to the endpoint of the main connection if there is none, unless that server is slow."""
         selector = self._connection.selector
-        previous = self._preferred
-        if previous and not previous.link.is_broken:
-            # However many leases are late, one link is opened for each hedge_delay.
-            is_new = read_clock() - previous.open_time < hedge_delay
-            if previous is not suspect or is_new:
-                return previous
-        address = selector.current.address
-        if previous:
-            selector.request_search()
+        if self._preferred and self._preferred.link.is_broken:
+            self._prefer_link(None)
+        async with self._opening_mutex:
+            if self._preferred or read_clock() < self._opening_time + hedge_delay:
+                return
+            self._opening_time = read_clock()
+            if await selector.check_spare_capacity() and not self._preferred and self._ownerships:
+                self._prefer_link(_RenewalLink(selector.open_link(selector.current.address, self._cluster)))
+
+    def _choose_alternative(self, hedge_delay: float) -> _RenewalLink | None:
+        """Open a link to the next endpoint if the budget allows it. Otherwise return one that other leases use."""
+        selector = self._connection.selector
+        if self._budget.try_acquire(hedge_delay):
+            late_address = (self._preferred.link if self._preferred else selector.current).address
             addresses = selector.members.list_addresses()
             self._address_index = (self._address_index + 1) % len(addresses)
-            if addresses[self._address_index] == previous.link.address:
+            if addresses[self._address_index] == late_address:
                 self._address_index = (self._address_index + 1) % len(addresses)
-            if addresses[self._address_index] != previous.link.address:
-                address = addresses[self._address_index]
-        renewal_link = _RenewalLink(selector.open_link(address, self._cluster))
-        self._prefer_link(renewal_link)
-        return renewal_link
+            address = addresses[self._address_index]
+            self._alternative = _RenewalLink(selector.open_link(address, self._cluster))
+        return self._alternative if self._alternative and not self._alternative.link.is_broken else self._preferred
 
     def _prefer_link(self, renewal_link: _RenewalLink | None) -> None:
         previous = self._preferred
