@@ -38,3 +38,16 @@ A salt in the table, as for proxies, was not built: a follower would need a barr
 - Replicas of 0.4 log the secret, so cluster version 4 has no protection. The finalization ends all sessions, and each proxy registers again.
   A write that it had sent twice by then has an unknown outcome.
 - A proxy that repeats a registration across the finalization keeps a secret that the first copy may have logged, until that session ends.
+
+Neither is fixed. These options were rejected by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Log a hash at version 4 | Replicas of 0.4 may propose at that version. They log the secret itself, and compare it with the table, so the log cannot change |
+| Redact the archiver's stream at version 4 | See above. It would not cover what is already archived either. Finalizing ends those sessions, and is the remedy |
+| Refuse a secret that a session had at the finalization | It changes how version 5 applies, and misses a first copy that was refused or is applied later |
+| A new secret for each attempt to register | It closes the gap, but a late copy is then a later run, which fences the living session. Every failover of every cluster would pay for one moment of one upgrade |
+| Register once more after a repeated attempt | The second registration can be repeated across the finalization too. Repeating until a first attempt succeeds could starve under overload |
+| Do either only while the upstream reports version 4 | The replica that proposes can lag behind the one that reported |
+
+Restarting the proxies after the finalization replaces any such secret.

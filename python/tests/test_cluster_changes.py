@@ -1,8 +1,10 @@
 """A client follows a restored cluster, but neither an unrelated nor a rolled-back one."""
 
+import re
 import shutil
 import subprocess
 import time
+import urllib.request
 from concurrent import futures
 
 import pytest
@@ -129,6 +131,20 @@ def test_renewal_below_highest_revision_does_not_count(deployment: Deployment, m
     monkeypatch.setattr(Link, "verify_server", block_probe)
     client._connection.selector.current.cluster.highest_revision = 1000
     assert client.open_session().wait_until_ended(3)
+
+
+def test_rollback_that_password_client_notices_raises_alarm(deployment: Deployment) -> None:
+    replica = deployment.start_replica(data_directory="data")
+    for arguments in ("user add root:password", "user grant-role root root", "auth enable"):
+        deployment.run_plain_etcdctl(arguments)
+    with quorate.Client(deployment.address, username="root", password="password", ttl=60) as client:
+        lock = client.acquire_lock("job", TIMEOUT)
+        client._connection.selector.current.cluster.highest_revision = 1000
+        stop_replica(replica)
+        deployment.restart_replica(replica)
+        assert lock.wait_until_ended(TIMEOUT)
+    with urllib.request.urlopen(f"http://{deployment.address}/metrics", timeout=TIMEOUT) as response:
+        assert re.search(rb"^quorate_rollback_refusals_total [1-9]", response.read(), re.MULTILINE)
 
 
 def test_client_refuses_rolled_back_cluster_until_restore(deployment: Deployment) -> None:

@@ -93,8 +93,7 @@ func TestTwoUsersCannotTakeAllWriteSessionsOfProxies(t *testing.T) {
 	}
 }
 
-func TestKnownIssueClaimWithoutCredentialsDegradesHealth(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestClaimWithoutCredentialsDoesNotDegradeHealth(t *testing.T) {
 	t.Parallel()
 	c, alice, _ := startClusterWithUsers(t)
 	clusterID := testutil.RequireResult(alice.Get(t.Context(), "jobs/"))(t).Header.ClusterId
@@ -148,8 +147,7 @@ func occupyBcryptSlot(t *testing.T, c *cluster.Cluster, root *clientv3.Client) {
 }
 
 // The restart empties the cache of passwords. The token of bob, which has come with no wrong password, is the control.
-func TestKnownIssueWrongPasswordWithTokenMakesUserWaitForBcrypt(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWrongPasswordWithTokenDoesNotMakeUserWaitForBcrypt(t *testing.T) {
 	t.Parallel()
 	c, alice, bob := startClusterWithUsers(t)
 	root := newUserClient(t, c.BuildClientConfig(), "root", rootPassword)

@@ -47,8 +47,9 @@ func (s *authService) verifyLogin(
 	if user == nil {
 		return s.passwords.checkPassword(ctx, request.Name, nil, request.Password)
 	}
-	hasProof, isMatch := state.ComparePasswordProof(access.GetToken(rpc.GetCallInfo(ctx)), user, request.Password)
-	if hasProof && s.passwords.acceptsProof(user.Name, isMatch) {
+	token := access.GetToken(rpc.GetCallInfo(ctx))
+	hasProof, isMatch := state.ComparePasswordProof(token, user, request.Password)
+	if hasProof && s.passwords.acceptsProof(auth.PeekClaims(token), user, request.Password, isMatch) {
 		return nil
 	}
 	return s.passwords.checkPassword(ctx, user.Name, user.PasswordHash, request.Password)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/rpc"
 )
 
@@ -39,10 +40,10 @@ type passwordHasher struct {
 	// latestGuesses holds the digest of each source's latest new password. Until bcrypt has checked it, that source's
 	// correct password waits in the queue too. Otherwise a guesser could cancel each call that is not answered at once.
 	latestGuesses map[guessSource][sha256.Size]byte
-	// usersWithFailedProof has the users whose token came with a wrong password. Their proofs are ignored,
-	// so that a stolen token gives one guess without bcrypt, and not any number of them.
-	usersWithFailedProof map[string]bool
-	mutex                sync.Mutex
+	// guessesByToken holds the digest of a wrong password that came with a token. The proof of that token is ignored until
+	// bcrypt has checked the password too, so a stolen token allows no faster guessing, and affects no other token.
+	guessesByToken map[auth.Claims][sha256.Size]byte
+	mutex          sync.Mutex
 }
 
 func newPasswordHasher(coreCount int) *passwordHasher {
@@ -52,8 +53,7 @@ func newPasswordHasher(coreCount int) *passwordHasher {
 		digestKey:       []byte(rand.Text()),
 		isMatchByDigest: map[[sha256.Size]byte]bool{},
 		latestGuesses:   map[guessSource][sha256.Size]byte{},
-
-		usersWithFailedProof: map[string]bool{},
+		guessesByToken:  map[auth.Claims][sha256.Size]byte{},
 	}
 }
 
@@ -69,17 +69,23 @@ func (h *passwordHasher) hashPassword(ctx context.Context, password string) (pas
 }
 
 // acceptsProof reports whether the password proof in a current token of user replaces checkPassword.
-func (h *passwordHasher) acceptsProof(user string, isMatch bool) bool {
+func (h *passwordHasher) acceptsProof(token auth.Claims, user *auth.User, password string, isMatch bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !isMatch {
-		// Each entry needs a login of another user, so a reset gains a guesser fewer guesses than it has cost hashes.
-		if len(h.usersWithFailedProof) == maxCachedPasswords {
-			clear(h.usersWithFailedProof)
+	if guess, hasGuessed := h.guessesByToken[token]; hasGuessed {
+		if _, isChecked := h.isMatchByDigest[guess]; !isChecked {
+			return false
 		}
-		h.usersWithFailedProof[user] = true
+		delete(h.guessesByToken, token)
 	}
-	return !h.usersWithFailedProof[user]
+	if !isMatch {
+		// A reset gains a guesser one guess per stolen token, and takes longer than a hash.
+		if len(h.guessesByToken) == maxCachedPasswords {
+			clear(h.guessesByToken)
+		}
+		h.guessesByToken[token] = h.computeDigest([]byte(user.Name), user.PasswordHash, []byte(password))
+	}
+	return isMatch
 }
 
 // checkPassword returns nil if password matches. An empty passwordHash matches nothing.

@@ -6,17 +6,40 @@ import (
 
 	"golang.org/x/crypto/bcrypt"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/testutil"
 )
 
-func TestWrongGuessDisablesPasswordProofsOfItsUser(t *testing.T) {
+func TestWrongGuessDisablesProofOfItsTokenUntilBcryptHasCheckedIt(t *testing.T) {
 	hasher := newPasswordHasher(1)
+	user := &auth.User{Name: "alice"}
+	user.PasswordHash = testutil.RequireResult(bcrypt.GenerateFromPassword([]byte("correct"), bcrypt.MinCost))(t)
+	stolen, other := auth.Claims{Expiry: 1}, auth.Claims{Expiry: 2}
 	for index, attempt := range []struct {
-		user                string
-		isMatch, isAccepted bool
-	}{{"alice", true, true}, {"alice", false, false}, {"alice", true, false}, {"bob", true, true}} {
-		if isAccepted := hasher.acceptsProof(attempt.user, attempt.isMatch); isAccepted != attempt.isAccepted {
+		token                     auth.Claims
+		password                  string
+		isAccepted, reachesBcrypt bool
+	}{
+		{stolen, "correct", true, false},
+		{stolen, "first guess", false, false},
+		{stolen, "correct", false, false},
+		{other, "correct", true, false},
+		// Another guess, whose check is cached afterwards, does not replace the unchecked one.
+		{stolen, "second guess", false, true},
+		{stolen, "second guess", false, false},
+		{stolen, "correct", false, false},
+		{stolen, "first guess", false, true},
+		{stolen, "correct", true, false},
+		{stolen, "third guess", false, false},
+		{stolen, "correct", false, false},
+	} {
+		isAccepted := hasher.acceptsProof(attempt.token, user, attempt.password, attempt.password == "correct")
+		if isAccepted != attempt.isAccepted {
 			t.Errorf("acceptsProof is %v for attempt %d, expected %v", isAccepted, index, attempt.isAccepted)
+		}
+		ctx := newAttemptContext(t.Context(), 1)
+		if attempt.reachesBcrypt && hasher.checkPassword(ctx, user.Name, user.PasswordHash, attempt.password) == nil {
+			t.Errorf("the wrong password of attempt %d was accepted", index)
 		}
 	}
 }

@@ -98,11 +98,14 @@ func (s *State) isAuthentic(claims Claims, content, signature []byte) bool {
 		len(s.SigningKey) > 0 && hmac.Equal(signature, s.computeSignature(content))
 }
 
-// PeekUserName returns the unverified name in token, or "" if token is malformed.
-func PeekUserName(token string) string {
+// PeekClaims returns the unverified claims of token, which are zero if it is malformed.
+func PeekClaims(token string) Claims {
 	claims, _, _ := decodeToken(token)
-	return claims.Identity.Name
+	return claims
 }
+
+// PeekUserName returns the unverified name in token, or "" if token is malformed.
+func PeekUserName(token string) string { return PeekClaims(token).Identity.Name }
 
 // TokenVerifier caches the claims of tokens whose signature was valid. The zero
 // value is ready for use, and it is safe for concurrent use.
