@@ -247,6 +247,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
 | [snapshot-log-time](snapshot-log-time.md) | A lease query overstated the TTL during the installation of a snapshot |
 | [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
+| [spare-dies-between-steps](spare-dies-between-steps.md) | With three voters, a spare's death during its promotion ended the quorum |
 | [split-vote-after-rejection](split-vote-after-rejection.md) | A voter that had rejected a PreVote split the next election |
 | [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
 | [state-hash-gaps](state-hash-gaps.md) | The state hash omitted part of the state |
@@ -254,6 +255,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
 | [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
 | [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
+| [unsaved-verification](unsaved-verification.md) | A rebuilt leader reported its verification before it had saved it |
 | [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
 
 ### Bugs: requests and protocols

@@ -20,7 +20,7 @@ Each step waits until a majority of the new voters has saved a fresh entry, as a
 if an operator removes another one between the steps, a second removal would shrink the cluster below the disk losses that it tolerated.
 
 From three voters, the cluster has four between the steps and needs the spare. If the spare dies in those few round trips, the cluster waits for it or for the dead voter.
-`member replace` has the same window.
+`member replace` has the same window. Release 0.6 [removes first](spare-dies-between-steps.md).
 
 ## What the checks found
 

@@ -20,8 +20,16 @@ func (n *Node) clearDataLoss() (isSaved bool) {
 		n.dataLoss, n.storage.isCommitBoundDirty = DataLoss{}, true
 		n.storage.markDirty()
 	}
+	return n.isDiskFreeOfDataLoss()
+}
+
+func (n *Node) isDiskFreeOfDataLoss() bool {
 	return n.storage.savedDataLoss == DataLoss{} && n.storage.writeDataLoss == DataLoss{}
 }
+
+// isVerificationDurable is false for a new leader until it has saved the end of its DataLoss. An operator or a rollout
+// that saw it verified earlier could replace a second disk while a power loss would still leave this one empty.
+func (n *Node) isVerificationDurable() bool { return n.isVerified && n.isDiskFreeOfDataLoss() }
 
 // getAnnouncedVerifications holds back an unsaved VerificationCount of a new leader. After a power loss, it would pass for evidence of a run on another disk.
 func (n *Node) getAnnouncedVerifications() []Verification {

@@ -118,6 +118,9 @@ func (n *Node) validateChange(change MembershipChange) ChangeOutcome {
 		return ChangeOutcome{Error: refusal}
 	case change.ExpectedVoters != "" && change.ExpectedVoters != current.FormatVoters():
 		return ChangeOutcome{Error: ErrVotersChanged}
+	case current.CountVoters() == 2 && changed.CountVoters() == 1 && slices.ContainsFunc(changed, isPendingSpare):
+		// The caller may have seen three voters, of which a spare is replacing one.
+		return ChangeOutcome{Error: ErrChangeInProgress}
 	case change.Kind == ChangePromote && !n.isHealthy(change.Member.ID):
 		return ChangeOutcome{Error: ErrLearnerNotReady}
 	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(isWorking):
@@ -128,6 +131,10 @@ func (n *Node) validateChange(change MembershipChange) ChangeOutcome {
 		}
 	}
 	return ChangeOutcome{Membership: changed}
+}
+
+func isPendingSpare(member Member) bool {
+	return member.IsPromotionPending && member.ReplacedName != ""
 }
 
 // checkAllVotersCurrent guards a promotion that tolerates one more lost disk. A voter that

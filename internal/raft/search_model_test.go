@@ -80,7 +80,9 @@ type searchState struct {
 	blocks *[maxSearchNodes + 1][logBlockLength]logSlot
 }
 
-func describeSearchMember(id MemberID) Member { return Member{ID: id, PeerAddress: fmt.Sprint(id)} }
+func describeSearchMember(id MemberID) Member {
+	return Member{ID: id, Name: fmt.Sprint(id), PeerAddress: fmt.Sprint(id)}
+}
 
 func newSearchState(voterCount int, useLeaderLease bool) *searchState {
 	s := &searchState{now: time.Hour}

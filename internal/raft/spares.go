@@ -9,10 +9,11 @@ import (
 // A leader replaces a dead voter by a spare with two ordinary membership changes, which validateChange checks like an
 // operator's. The first records in the membership what remains to be done, so any later leader completes the replacement.
 //
-//	Odd number of voters:  promote the spare and set its ReplacedID; remove the voter.
-//	Even number of voters: remove the voter and set the spare's IsPromotionPending; promote the spare.
+//	An odd number above 3: promote the spare and set its ReplacedID; remove the voter.
+//	3 or an even number:   remove the voter and set the spare's IsPromotionPending; promote the spare.
 //
-// The second order is needed because a promotion to an odd number requires every voter to be healthy.
+// A promotion to an odd number requires every voter to be healthy, so an even number must remove first, and five voters
+// with two dead ones must promote first. Three voters can do either, and remove first so that no quorum needs the spare.
 
 // ErrUpgradeInProgress is the Replacement.Obstacle while SetUpgrading is in effect.
 const ErrUpgradeInProgress ChangeError = "an upgrade is not finalized"
@@ -117,7 +118,7 @@ func (n *Node) decideReplacementStep(replacement Replacement, minMatchIndex uint
 	voter, _ := current.FindMember(replacement.VoterID)
 	isFirstStep := !current.IsVoter(replacement.SpareID)
 	change := MembershipChange{Kind: ChangeRemove, Member: voter, MinMatchIndex: minMatchIndex}
-	if isFirstStep && current.CountVoters()%2 == 1 {
+	if voterCount := current.CountVoters(); isFirstStep && voterCount%2 == 1 && voterCount != 3 {
 		change.Kind = ChangePromote
 		change.Member = Member{ID: replacement.SpareID}
 	}

@@ -59,7 +59,7 @@ func (n *Node) GetDelayStatus() DelayStatus {
 // GetStatus returns a summary of the node.
 func (n *Node) GetStatus() Status {
 	return Status{
-		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerified, IsDiskStalled: n.isDiskStalled(), WaitReason: n.election.waitReason,
+		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerificationDurable(), IsDiskStalled: n.isDiskStalled(), WaitReason: n.election.waitReason,
 		CommitIndex: n.commitIndex, LastIndex: n.log.lastIndex, SavedIndex: n.storage.savedIndex, Suspicion: n.follower.suspicion,
 	}
 }

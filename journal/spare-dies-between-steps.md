@@ -1,0 +1,19 @@
+# With three voters, a spare's death during its promotion ended the quorum
+
+**Found by** the design of [spares](spares.md).
+
+**How it showed.** The spare was promoted, and died before the dead voter was removed. Two of four voters were left, so nothing committed until one of the others returned.
+
+**Cause.** From an odd number of voters, the promotion came first, and the quorum of four needed the spare.
+
+**Fix.** Three voters remove first, as an even number does. The two that remain are a quorum of each step.
+
+**Found on the way.** The exhaustive search showed an operator's removal between the steps, which left one voter. The leader now refuses that while a spare's promotion is pending.
+
+**Cost.** If the spare dies between the steps, the cluster has two voters until it returns or the operator adds a member. The former voter's return no longer helps, because it has been removed.
+
+**What remains.** Five voters with two dead ones must promote first, and `member replace` always does. Both need the new member between their steps.
+
+**Tests.** `TestSpareThatDiesBetweenStepsLeavesQuorum` and `TestSpareThatDiesAsVoterLeavesQuorum`.
+
+**The two late recoveries stay open.** `TestKnownIssueClusterWithSparesRecoversLate` and `TestKnownIssueMemberWithSmallWindowCatchesUpLate` are single seeds whose [causes](simulator.md#liveness-reports-beyond-the-first-2000-seeds) are a window of 1,000 bytes and frames that outlast their process. No fix was tried: a larger window would lift the bound on a follower's memory.
