@@ -499,6 +499,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
 | [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |
+| [python-adopted-lock](python-adopted-lock.md) | Python's adopted lock outlasted its session, and had a false name |
 | [python-background-close](python-background-close.md) | A block worked on after `create_task(client.close())` |
 | [python-canceled-worker](python-canceled-worker.md) | Canceling a Python worker used an attempt |
 | [python-change-order](python-change-order.md) | Python's Change listed one key as written and deleted |
@@ -513,9 +514,11 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [python-nested-guards](python-nested-guards.md) | Nested guards did not outlast a suspension |
 | [python-poller-start](python-poller-start.md) | One failed thread start made a Python process unusable |
 | [python-proclaim-failover](python-proclaim-failover.md) | A failover failed Python's proclaim_value |
+| [python-release-beside-guard](python-release-beside-guard.md) | After a break, Python released a lock during the cleanup of another task's `guard_work` |
 | [python-shared-leader](python-shared-leader.md) | Python's get_leader named a shared holder |
 | [python-stream-after-goaway](python-stream-after-goaway.md) | A rolling restart hung a Python stream for ever |
 | [python-thread-limit](python-thread-limit.md) | A Python holder missed a break after a shortage of threads |
+| [python-transfer-beside-blocks](python-transfer-beside-blocks.md) | An asyncio transfer left other blocks working beside the successor |
 | [python-transfer-in-task](python-transfer-in-task.md) | A Python transfer canceled its own caller |
 | [python-withdrawn-permission](python-withdrawn-permission.md) | Withdrawing the permission for some locks cost a Python client others |
 | [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |

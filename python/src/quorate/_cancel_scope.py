@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import contextvars
 import functools
 import sys
 from collections.abc import Callable
 from typing import Any
 
-from ._child_tasks import find_awaited_tasks, find_group_tasks, has_canceled_tasks
+from ._child_tasks import find_awaited_tasks, find_group_tasks, find_waiters, has_canceled_tasks
+from ._context import read_clock
 from ._ownership import Block, Ownership
 from ._runtime import create_future
 from .errors import ClosedError, QuorateError
@@ -20,15 +20,27 @@ _MIN_CLEANUP_TIME = 0.25
 _MAX_CLEANUP_TIME = 10.0
 # A close waits for the cleanup, and then for the repeated cancellations.
 _CLOSE_CLEANUP_TIME = 2.0
-_CLOSE_TIMEOUT = _CLOSE_CLEANUP_TIME + 1
+_CLOSE_REPETITION_TIME = 1.0
 # A timer's cancellation can meet the same absorbing step each time, so several iterations of the loop in a row get one.
 _BURST_CANCEL_COUNT = 8
 _BURST_INTERVAL = 0.05
 
 #: The scopes of all sessions and event loops.
 active_scopes: set[CancelScope] = set()
-#: The scopes in which the current task has entered or was created. Some may have ended.
-enclosing_scopes: contextvars.ContextVar[tuple[CancelScope, ...]] = contextvars.ContextVar("scopes", default=())
+# The scopes whose blocks have ended, but whose canceled tasks have not.
+_exiting_scopes: set[CancelScope] = set()
+
+
+def list_unfinished_scopes() -> set[CancelScope]:
+    """Return the scopes that may still have work."""
+    # A scope enters the second set before it leaves the first.
+    return active_scopes.copy() | _exiting_scopes.copy()
+
+
+def list_waiting_task_ids() -> set[int]:
+    """Return the IDs of the current task, and of those that wait for its end."""
+    task = asyncio.current_task()
+    return set(map(id, find_waiters(task))) if task else set()
 
 
 def get_cancel_count(task: asyncio.Task[object]) -> int:
@@ -54,6 +66,8 @@ class CancelScope(Block):
         self.is_working = not handles_suspension
         #: The checks of the task's other scopes that have found it waiting at this guard.
         self.deferred_checks: list[Callable[[], object]] = []
+        #: The read_clock time of the second cancellation, or 0 before the first.
+        self.repetition_time = 0.0
         self._cause: QuorateError | None = None
         self._initial_cancel_count = get_cancel_count(task)
         self._cancel_count = 0
@@ -65,7 +79,6 @@ class CancelScope(Block):
         self._exit_listeners: list[Callable[[None], object]] = []
         ownership.blocks.append(self)
         active_scopes.add(self)
-        enclosing_scopes.set((*filter(active_scopes.__contains__, enclosing_scopes.get()), self))
 
     def call_soon(self, function: Callable[[], object]) -> None:
         """Run function on the task's event loop. A closed loop runs no work."""
@@ -87,6 +100,7 @@ class CancelScope(Block):
             self._cause = cause
             if cleanup_time is None:
                 cleanup_time = min(self.ownership.get_exclusive_time() * 2 / 3, _MAX_CLEANUP_TIME)
+            self.repetition_time = read_clock() + cleanup_time
             self._tasks_by_group = find_group_tasks(self.task)
             self._cancel_task(max(cleanup_time, _MIN_CLEANUP_TIME))
 
@@ -119,12 +133,14 @@ class CancelScope(Block):
                 await self._children_ended
 
     def _report_exit(self, _: object = None) -> None:
+        _exiting_scopes.discard(self)
         for report_exit in self._exit_listeners:
             report_exit(None)
 
     def _exit_block(self, error_type: type[BaseException] | None) -> None:
         """Replace the scope's cancellations by their cause. Another exception or cancellation takes precedence."""
         self.ownership.blocks.remove(self)
+        _exiting_scopes.add(self)
         active_scopes.discard(self)
         self.start_deferred_checks()
         self._adopt_group_tasks()
@@ -147,14 +163,25 @@ class CancelScope(Block):
         exited, report_exit = create_future()
         self._exit_listeners.append(report_exit)
         self.closure = cause
-        if self not in active_scopes or not self.is_working or self.task.done():
+        has_ended = self not in active_scopes or not self.is_working or self.task.done()
+        if has_ended and self not in _exiting_scopes:
             report_exit(None)
         self.call_soon(functools.partial(self.cancel_block, cause, _CLOSE_CLEANUP_TIME))
         return exited
 
 
 async def stop_blocks(scopes: list[CancelScope], caller_id: int, message: str) -> None:
-    """Cancel those of scopes that have work and belong to other tasks than that of caller_id. Wait for their exit."""
-    others = [scope for scope in scopes if scope.owner_id != caller_id and not scope.ownership.is_finished]
-    if others:
-        await asyncio.wait([scope.start_close(ClosedError(message)) for scope in others], timeout=_CLOSE_TIMEOUT)
+    """Cancel those of scopes that have work and belong to other tasks than that of caller_id. Wait for their exit.
+
+    A block that was canceled earlier keeps its longer time for the cleanup, unless it waits for the caller.
+    """
+    others = [scope for scope in scopes if scope.owner_id != caller_id and scope.has_work(scope.ownership)]
+    exits = {scope: scope.start_close(ClosedError(message)) for scope in others}
+    cleanup_end_time = read_clock() + _CLOSE_CLEANUP_TIME
+    while exits and (timeout := cleanup_end_time + _CLOSE_REPETITION_TIME - read_clock()) > 0:
+        await asyncio.wait(exits.values(), timeout=timeout)
+        exits = {scope: exited for scope, exited in exits.items() if not exited.done()}
+        waiting_ids = list_waiting_task_ids() if exits else set()
+        for scope in exits:
+            if scope.owner_id not in waiting_ids:
+                cleanup_end_time = max(cleanup_end_time, scope.repetition_time)

@@ -130,6 +130,9 @@ class Contender(Ownership):
     def get_exclusive_time(self) -> float:
         return self.get_time_until(1) if self.state == _BROKEN else super().get_exclusive_time()
 
+    def has_departed(self) -> bool:
+        return self._departure is not Departure.NONE
+
     def ends_with(self, other: Ownership) -> bool:
         return other in (self, self._lease)
 

@@ -174,13 +174,16 @@ class Holder(Contender):
 
     async def get_own_lease_id(self, context: Context) -> int:
         """Stop sharing the lease if no other contender is on it, and otherwise move to a new one."""
+        if self._lease.is_session:
+            # An adopted contender ends with its session.
+            return self._lease.id
         try:
             with Context(context, self.context) as move_context:
                 while not self._has_own_lease and self.check_deadline():
                     if self._command_ended:
                         await self._wait_for_command(move_context)
                         move_context.raise_if_ended()
-                    elif self._lease.contenders == {self} and not self._lease.is_session:
+                    elif self._lease.contenders == {self}:
                         self._lease.is_shared = False
                         self._has_own_lease = True
                     else:
@@ -267,6 +270,8 @@ class Holder(Contender):
         """Catch up with what has happened during the failed command."""
         self._departure = Departure.NONE
         self.is_finished = False
+        for block in self.blocks.copy():
+            block.is_finished = False
         if cause := self.get_stop_cause():
             self._run_stop_callbacks(cause)
         while self._deferred_events:

@@ -12,7 +12,7 @@ import contextlib
 import dataclasses
 import functools
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, cast, overload
+from typing import Any, Concatenate, Generic, Literal, ParamSpec, Protocol, TypeVar, cast, overload
 
 from ._arguments import convert_timeout
 from ._child_tasks import find_waiters
@@ -37,6 +37,8 @@ class Call(Generic[_Result]):
     operation: Callable[[Context], Awaitable[_Result]]
     undo: Callable[[_Result], Awaitable[object]] | None = None
     timeout: float | None = None
+    #: It is set for a call that ends a lock or a job.
+    departure: Literal["transfer", "completion"] | None = None
 
 
 class Interface:
@@ -160,7 +162,8 @@ class AsyncResource(AsyncInterface, Resource):
     def close(self) -> Coroutine[Any, Any, None]:
         """As the blocking close. If the task is canceled meanwhile, the release continues.
 
-        It first cancels the blocks of other tasks that depend on the object, and waits up to 3 s for their end.
+        It first cancels the blocks of other tasks that depend on the object, and waits up to 3 s for their end,
+        or up to 11 s for one that the loss of its lock has canceled before.
         That includes the caller's own blocks if it runs the result in a task that it does not await.
         """
         return self._stop_blocks_and_close(get_task_id())

@@ -29,6 +29,11 @@ class Block:
     owner_id: int
     #: It is set if another thread or task has closed the ownership during the block.
     closure: QuorateError | None = None
+    #: Whether its task waits for the completion or transfer, or did when that ended the ownership.
+    is_finished: bool = False
+
+    def has_work(self, ownership: Ownership) -> bool:
+        return not self.is_finished and not ownership.is_finished
 
 
 class Ownership(abc.ABC):
@@ -55,7 +60,7 @@ class Ownership(abc.ABC):
         self.released = Flag()
         #: The blocks that are in progress. Their own threads add and remove them.
         self.blocks: list[Block] = []
-        #: Whether the work has started its completion or transfer, so that none is left to stop.
+        #: Whether a completion, or a transfer of the blocking interface, leaves no block to stop.
         self.is_finished = False
         #: Whether the work is interrupted because its program stops. Any thread may set it.
         self.is_shut_down = False
@@ -68,6 +73,10 @@ class Ownership(abc.ABC):
         """Return the seconds for which no other process can own it, once the work has been told to stop."""
         is_kept = isinstance(self.get_stop_cause(), LeaseUnconfirmedError | SuspendedError)
         return self.get_time_until(1) if is_kept else 0
+
+    def has_departed(self) -> bool:
+        """Return whether a completion or a transfer has ended it, or is still on its way."""
+        return False
 
     def ends_with(self, other: Ownership) -> bool:
         return other is self

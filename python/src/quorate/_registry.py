@@ -174,7 +174,8 @@ class Registry:
                 await wait_for_event(
                     lease.connection, wait_context, key_range, revision, lambda stored: stored.lease_id == lease.id
                 )
-        members = [first, *(stored for stored in listed if stored.token == first.token and stored.name != name)]
+        others = [stored for stored in listed if stored.token == first.token and stored.name != name]
+        members = [first, *(stored for stored in others if stored.form != coordination.CONTENDER_FORM_ANY_WAITER)]
         contender = create_contender(
             members, send_time, lease, self._services[lease.cluster_context].contender_services
         )

@@ -12,7 +12,7 @@ from ._context import Context
 from ._holder import Holder, send_fenced_call
 from ._lock_lease import LockLease
 from ._outcome import is_worker_rejection
-from .errors import ClosedError, RequestError
+from .errors import ClosedError, OutcomeUnknownError, RequestError
 from .transactions import decode_key
 
 
@@ -84,7 +84,12 @@ class Worker(Holder):
                 fences=fences,
                 claim_next=self.claims_next and self._lease.is_shared,
             )
-            response = await self._send_final_command(context, request, coordination.CompleteResponse)
+            try:
+                response = await self._send_final_command(context, request, coordination.CompleteResponse)
+            except OutcomeUnknownError:
+                # The item may return to the queue.
+                self.is_finished = False
+                raise
         if isinstance(response, coordination.CompleteResponse):
             self._start_successor(response.contender, response.job, send_time)
         else:

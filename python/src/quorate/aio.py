@@ -10,14 +10,14 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
-from collections.abc import AsyncIterator
-from typing import TypeVar
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, TypeVar
 
 from ._arguments import convert_timeout
-from ._cancel_scope import CancelScope, active_scopes, enclosing_scopes, get_cancel_count, stop_blocks
+from ._cancel_scope import CancelScope, get_cancel_count, list_unfinished_scopes, list_waiting_task_ids, stop_blocks
 from ._child_tasks import find_timeouts
 from ._context import limit_timeout
-from ._interface import AsyncInterface, AsyncResource, get_task_id
+from ._interface import AsyncInterface, AsyncResource, Call, get_task_id
 from ._runtime import create_future
 from .cache import BaseCache
 from .client import BaseClient
@@ -32,6 +32,7 @@ __all__ = ["Cache", "Client", "Job", "JobIterator", "Lock", "Session", "Watch", 
 # The job of a canceled block uses an attempt if its task, its iterator and its client all outlast this many seconds.
 _CANCELED_JOB_RELEASE_DELAY = 2.0
 
+_Result = TypeVar("_Result")
 _Session = TypeVar("_Session", bound="Session")
 
 
@@ -41,6 +42,9 @@ class Session(BaseSession, AsyncResource):
     So does a close by another task. The cancellation is repeated if the block has not ended after two thirds of the
     time until another holder can start, but at least 0.25 s and at most 10 s.
     """
+
+    #: The end of the latest transfer.
+    _transfer_ended: asyncio.Future[None] | None = None
 
     async def __aenter__(self: _Session) -> _Session:
         CancelScope(self._ownership, handles_suspension=False)
@@ -70,7 +74,17 @@ class Session(BaseSession, AsyncResource):
                 # The garbage collector is closing the coroutine, which can no longer await.
                 self._start_close()
             else:
+                await self._wait_for_transfer()
                 await self._close_after_block(error_type)
+
+    async def _wait_for_transfer(self) -> None:
+        """Let a transfer that has stopped the block precede the release."""
+        try:
+            if self._transfer_ended and self._transfer_ended.get_loop() is asyncio.get_running_loop():
+                await asyncio.wait([self._transfer_ended])
+        except BaseException:
+            self._start_close()
+            raise
 
     async def _close_after_block(self, error_type: type[BaseException] | None) -> None:
         await self.close()
@@ -107,14 +121,36 @@ class Session(BaseSession, AsyncResource):
                 await asyncio.wait([stopped], timeout=seconds)
         return stopped.done() or not self.is_valid()
 
-    def _is_called_by_work(self) -> bool:
-        return any(scope in active_scopes and scope.ownership is self._ownership for scope in enclosing_scopes.get())
+    def _run_call(self, call: Call[_Result]) -> Coroutine[Any, Any, _Result]:
+        return self._run_departure(call, get_task_id()) if call.departure else super()._run_call(call)
+
+    async def _run_departure(self, call: Call[_Result], creator_id: int) -> _Result:
+        """Exempt only the blocks that wait for the current task from the stop that the end of the session causes."""
+        if creator_id != get_task_id() or call.departure == "transfer":
+            # An eager task starts before its creator can await it.
+            await asyncio.sleep(0)
+        scopes = self._list_scopes()
+        is_alone = all(scope.owner_id == get_task_id() for scope in scopes)
+        waiting_ids = {get_task_id()} if is_alone else list_waiting_task_ids()
+        finished = [scope for scope in scopes if scope.owner_id in waiting_ids]
+        for scope in finished:
+            scope.is_finished = True
+        try:
+            if call.departure == "transfer":
+                self._transfer_ended = asyncio.get_running_loop().create_future()
+                await self._stop_other_blocks(get_task_id())
+            return await super()._run_call(call)
+        finally:
+            for scope in finished:
+                scope.is_finished = self._ownership.has_departed()
+            if self._transfer_ended and not self._transfer_ended.done():
+                self._transfer_ended.set_result(None)
 
     def _list_scopes(self) -> list[CancelScope]:
         return [block for block in self._ownership.blocks.copy() if isinstance(block, CancelScope)]
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
-        scopes = [scope for scope in active_scopes.copy() if scope.ownership.ends_with(self._ownership)]
+        scopes = [scope for scope in list_unfinished_scopes() if scope.ownership.ends_with(self._ownership)]
         await stop_blocks(scopes, caller_id, "closed by another task")
 
     def _handle_stop(self, cause: QuorateError) -> None:
@@ -242,7 +278,7 @@ class JobIterator(BaseJobIterator[Job], AsyncResource):
         return job
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
-        scopes = [scope for scope in active_scopes.copy() if scope.ownership is self._iteration.worker]
+        scopes = [scope for scope in list_unfinished_scopes() if scope.ownership is self._iteration.worker]
         await stop_blocks(scopes, caller_id, "the iteration has ended")
 
 
@@ -266,7 +302,7 @@ class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], AsyncResource):
         return self
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
-        scopes = [scope for scope in active_scopes.copy() if scope.ownership.context.root is self._context]
+        scopes = [scope for scope in list_unfinished_scopes() if scope.ownership.context.root is self._context]
         for scope in scopes:
             scope.ownership.is_shut_down = True
         await stop_blocks(scopes, caller_id, "the client is closed")

@@ -67,9 +67,13 @@ class BaseHolder(BaseSession):
         """Pass it and its token to the session with lease_id, for adopt_lock or adopt_job. Stop the work first.
 
         That closes this object. So does OutcomeUnknownError, after which it is transferred or released.
+        With asyncio, it first stops the blocks that do not wait for the caller, as close does.
         """
-        is_finished = self._is_called_by_work()
-        return self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id, is_finished))
+        # A thread does not know which blocks wait for it.
+        is_finished = isinstance(self, Session)
+        call = self._prepare_request(lambda context: self._contender.transfer_to_lease(context, lease_id, is_finished))
+        call.departure = "transfer"
+        return call
 
 
 class BaseLock(BaseHolder):

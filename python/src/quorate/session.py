@@ -106,9 +106,9 @@ class BaseSession(Resource):
         """It can run several times for one cause, and on two threads at once."""
         if self._ownership.context.has_ended():
             self._runtime.deadline_checks.discard(self._check_deadline)
-        if isinstance(cause, ClosedError) and not self._ownership.is_finished:
+        if isinstance(cause, ClosedError):
             for block in self._ownership.blocks.copy():
-                if block.owner_id != current_caller_id.get():
+                if block.owner_id != current_caller_id.get() and block.has_work(self._ownership):
                     block.closure = cause
         self._submit_end_callbacks(cause)
         for report_stop in self._stop_listeners.copy():
@@ -122,10 +122,6 @@ class BaseSession(Resource):
             yield
         finally:
             self._stop_listeners.discard(report_stop)
-
-    def _is_called_by_work(self) -> bool:
-        """Return whether the caller can be part of the session's block. A thread does not know its creator."""
-        return True
 
     def _record_exit(self, error: BaseException | None) -> None:
         if isinstance(error, KeyboardInterrupt) or (isinstance(error, SystemExit) and not error.code):

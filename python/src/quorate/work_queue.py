@@ -94,7 +94,9 @@ class BaseJob(BaseHolder):
         """
         encoded = list(map(_encode_write, operations))
         holders = list(map(_get_contender, fences))
-        return self._prepare_request(lambda context: self._worker.complete_item(context, encoded, holders))
+        call = self._prepare_request(lambda context: self._worker.complete_item(context, encoded, holders))
+        call.departure = "completion"
+        return call
 
 
 class Job(BaseJob, Session):
