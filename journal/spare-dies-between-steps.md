@@ -12,7 +12,7 @@
 
 **Cost.** If the spare dies between the steps, the cluster has two voters until it returns or the operator adds a member. The former voter's return no longer helps, because it has been removed.
 
-**What remains.** Five voters with two dead ones must promote first, and `member replace` always does. Both need the new member between their steps.
+**What remains.** Five voters with two dead ones must promote first, and `member replace` always does. Both need the new member between their steps: `TestKnownIssueSpareThatDiesBesideTwoDeadVotersEndsQuorum`.
 
 **Tests.** `TestSpareThatDiesBetweenStepsLeavesQuorum` and `TestSpareThatDiesAsVoterLeavesQuorum`.
 

@@ -1,10 +1,28 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
+	"quorate/internal/raft"
 	"quorate/internal/testutil"
 )
+
+// Between the promotion and the removal there are six voters, of which three are then dead.
+func TestKnownIssueSpareThatDiesBesideTwoDeadVotersEndsQuorum(t *testing.T) {
+	testutil.ExpectFailure(t)
+	runSpareScenario(t, 5, func(s *scenario, nodes []*node) {
+		spare := s.addSpare()
+		isPromoted := func() bool { return slices.ContainsFunc(nodes[0].replica.SummarizeLog().Membership, isReplacing) }
+		nodes[3].killProcess()
+		nodes[4].killProcess()
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.From == spare.id && isPromoted() })
+		s.waitUntil("the promotion", isPromoted)
+		spare.killProcess()
+		s.candidates = nodes[:3]
+		s.commitWrites(nodes[0], 1)
+	})
+}
 
 // In the first seed a backlog drains through the smallest window. In the second, the appends of a leader that was a slow
 // machine do not arrive. A seed can pass after any change of timing. See journal/spares.md.
