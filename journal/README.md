@@ -425,6 +425,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [quota-exemption-bounds](quota-exemption-bounds.md) | Concurrent moves, waiting workers and bursts of claims passed a full quota without bound |
 | [quota-spare-processors](quota-spare-processors.md) | Under a CPU quota, one computation delayed all calls |
 | [raised-latency-stalls-calls](raised-latency-stalls-calls.md) | A lasting rise of the round trip almost stopped a connection that renews leases |
+| [repeated-renewals](repeated-renewals.md) | A stall multiplied the renewals of etcd's Go client |
 | [connection-budget](connection-budget.md) | Late answers made the packages' clients open more connections |
 | [reconnect-storms](reconnect-storms.md) | Saturated pollers starved the handshakes of reconnecting clients |
 | [reconnection-behind-writes](reconnection-behind-writes.md) | Clients that reconnect to a proxy with a full uplink lose their sessions |
