@@ -14,7 +14,7 @@ A client did five things that each cost a server more than the renewal that was 
 4. It closed a spare whose probe was refused or slow, and opened it again in the next search.
 5. None of this depended on whether the previous answer had been slow too.
 
-In a profile of a collapsed replica, the pollers and consensus had 21% of the CPU time, and finished handshakes 3%. Over half went to [connections that were abandoned in the queue](handshake-collapse.md).
+In a profile of a collapsed replica, the pollers and consensus had 21% of the CPU time, and finished handshakes 3%. Over half went to [connections that were abandoned in the queue](handshake-collapse.md#waiting-connections).
 
 ## Changes
 

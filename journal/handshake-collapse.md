@@ -31,6 +31,22 @@ Parsing a ClientHello is outside the bound on cores. Established connections pay
 
 **Tests.** The test above is unchanged. `TestPersistentBacklogDropsOnlyHandshakesWithoutHTTP2`, `TestOnlyBacklogThatDoesNotDrainIsPersistent` and `TestBacklogIsKeptIfReconnectionsWouldExhaustQuota` in `listener` cover the parts.
 
+## Waiting connections
+
+The second part of that fix had a cost. In a profile of a replica that [1,000 package clients had stalled](connection-budget.md), connections that never got a core took over half of the CPU time:
+crypto/tls allocated their buffers, grew their stacks, parsed their ClientHello and sent an alert when they were dropped. Finished handshakes had 3%.
+
+A connection now waits for its first core before it enters crypto/tls. A look at its unread bytes for the ALPN entry `h2` selects those that may be dropped, which are closed without an alert.
+`TestWaitingHandshakeHasNotEnteredTLS` failed before. The table has the workload above at 0.025 cores, on a host about three times as fast, in one run each:
+
+| | Accepting, waiting and their memory, of the CPU time | Calls a second |
+|---|---|---|
+| Before | 35% | 0 |
+| **After** | 24% | 4 |
+| After, and dropping at any rate of reconnections | 42% | 5 |
+
+So it frees time for established clients, but does not end the JSON clients' cycle. Alone, it saved none of the 1,000 package clients' locks.
+
 ## What remains
 
 Accepting a connection is not paced. At 333 a second and 0.06 cores, about 5% of the calls succeed, and at 0.035 almost none. At 0.025, sessions ended before the fix and in both attempts that were run there.

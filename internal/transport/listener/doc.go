@@ -45,8 +45,8 @@
 //     stream. Value: 20 s. When it is exceeded: The connection is closed.
 //   - Concurrent TLS handshakes. Value: They share the pollers' cores equally with them, use fewer under a CPU quota,
 //     and pause while that throttles the process. When it is exceeded: They wait, newest first. Those whose client has
-//     gone are dropped. Once the queue is 8 s old and not draining, and until it is empty, those without HTTP/2 fail
-//     with the TLS alert internal_error after 0.5 s, unless their reconnections would exhaust the quota.
+//     gone are dropped. Once the queue is 8 s old and not draining, and until it is empty, those without HTTP/2 are
+//     closed after 0.5 s, unless their reconnections would exhaust the quota.
 //   - Connections that have not finished their handshake. Value: 16,384, or one per 16 KiB of a smaller output budget,
 //     and at least 1,024. When it is exceeded: Those whose client has delayed them by 1 s are closed. Further
 //     connections wait in the kernel.

@@ -19,7 +19,7 @@ const http1Protocol = "http/1.1"
 // isGRPCOnly is true for a client that offers h2 but not http/1.1, as gRPC libraries do.
 func acceptTLS(ctx context.Context, conn *reactor.Conn, pending *handshake, original *tls.Config) (isGRPCOnly bool, err error) {
 	selectConfig := func(hello *tls.ClientHelloInfo) (config *tls.Config, err error) {
-		isGRPCOnly = pending.offersHTTP2 && !slices.Contains(hello.SupportedProtos, http1Protocol)
+		isGRPCOnly = slices.Contains(hello.SupportedProtos, http2.NextProtoTLS) && !slices.Contains(hello.SupportedProtos, http1Protocol)
 		if original.GetConfigForClient != nil {
 			config, err = original.GetConfigForClient(hello)
 		}
@@ -32,15 +32,9 @@ func acceptTLS(ctx context.Context, conn *reactor.Conn, pending *handshake, orig
 	return isGRPCOnly, err
 }
 
-func (h *handshake) startTLS(ctx context.Context, conn *reactor.Conn, original *tls.Config) error {
-	config := original.Clone()
-	// crypto/tls has only parsed the ClientHello when it calls this.
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		h.hasHello, h.offersHTTP2 = true, slices.Contains(hello.SupportedProtos, http2.NextProtoTLS)
-		if err := h.acquireCore(); err != nil || original.GetConfigForClient == nil {
-			return nil, err
-		}
-		return original.GetConfigForClient(hello)
+func (h *handshake) startTLS(ctx context.Context, conn *reactor.Conn, config *tls.Config) error {
+	if err := h.waitForFirstTurn(ctx); err != nil {
+		return err
 	}
 	queued := &queuedConn{conn.Conn, h}
 	defer queued.endQueuing()

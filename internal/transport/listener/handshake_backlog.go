@@ -48,7 +48,7 @@ func (b *handshakeBacklog) recordArrival(now time.Duration, waiterCount int, quo
 func (q *handshakeQueue) dropStaleWaitersLocked(now time.Duration) {
 	for element := q.newWaiters.Front(); element != nil; {
 		next := element.Next()
-		if h := element.Value.(*handshake); !h.offersHTTP2 && now-h.enqueueTime >= maxPersistentWait {
+		if h := element.Value.(*handshake); h.lacksHTTP2 && now-h.enqueueTime >= maxPersistentWait {
 			q.newWaiters.Remove(element)
 			h.interruptWait()
 		}

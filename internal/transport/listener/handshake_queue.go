@@ -85,7 +85,7 @@ type handshake struct {
 	queue  *handshakeQueue
 	socket net.Conn
 	// The connection's goroutine owns these fields, except while h is a waiter.
-	hasHello, offersHTTP2, hasCore, hasReplied bool
+	lacksHTTP2, hasCore, hasReplied bool
 
 	// The queue's mutex guards the remaining fields. clientDelay omits the current wait, whose waitStartTime is 0 if there is none.
 	clientDelay, waitStartTime time.Duration
@@ -223,7 +223,7 @@ func (h *handshake) interruptWait() {
 }
 
 // queuedConn is the socket below a TLS connection. crypto/tls computes between a read and the next read or write,
-// so from the ClientHello until endQueuing a read returns with a core, and an operation that may block releases it.
+// so from waitForFirstTurn until endQueuing a read returns with a core, and an operation that may block releases it.
 type queuedConn struct {
 	net.Conn
 	handshake *handshake
@@ -238,7 +238,7 @@ func (c *queuedConn) Read(buffer []byte) (int, error) {
 		h.releaseCore()
 	}
 	byteCount, err := c.Conn.Read(buffer)
-	if err == nil && h.hasHello && !h.hasCore {
+	if err == nil && !h.hasCore {
 		if err := h.acquireCore(); err != nil {
 			return 0, err
 		}

@@ -1,7 +1,10 @@
 package reactor
 
 import (
+	"cmp"
+	"io"
 	"net"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -19,6 +22,40 @@ func WaitForHangUp(socket net.Conn) {
 	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Read(func(descriptor uintptr) bool { return pollDescriptor(descriptor, unix.POLLRDHUP) })
 	}
+}
+
+// peekBuffer holds a TLS ClientHello with post-quantum keys.
+type peekBuffer [4 << 10]byte
+
+var peekBuffers = sync.Pool{New: func() any { return new(peekBuffer) }}
+
+// PeekInput blocks until a TCP or Unix socket has input, and passes its start to inspect, which must not keep it.
+// It consumes no input, and holds no buffer while it waits.
+func PeekInput(socket net.Conn, inspect func(input []byte)) error {
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var receiveErr error
+	err = raw.Read(func(descriptor uintptr) (isDone bool) {
+		buffer := peekBuffers.Get().(*peekBuffer)
+		defer peekBuffers.Put(buffer)
+		// A call that cannot block is not interrupted.
+		byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM,
+			descriptor, uintptr(unsafe.Pointer(buffer)), uintptr(len(buffer)), unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+		switch {
+		case errno == unix.EAGAIN:
+			return false
+		case errno != 0:
+			receiveErr = errno
+		case byteCount == 0:
+			receiveErr = io.EOF
+		default:
+			inspect(buffer[:byteCount])
+		}
+		return true
+	})
+	return cmp.Or(err, receiveErr)
 }
 
 func pollSocket(socket net.Conn, events int16) bool {
