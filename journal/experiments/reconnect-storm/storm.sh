@@ -49,7 +49,7 @@ for index in "${!client_cores[@]}"; do
 		--endpoints "${endpoints#,}" --scale "${SCALE:-10}" --rate 0.1 --ttl 1s --read-factor "${READ_FACTOR:-0.1}" \
 		--data-scale 0.01 --warmup 1s --duration "${DURATION:-20}s" --drain-timeout 5s --start-barrier storm \
 		--process-count ${#client_cores[@]} --process-index "$index" --json "$output_directory/result$index.json" \
-		${PROFILE:+--cpu-profile "$output_directory/generator$index.pprof"} >"$output_directory/generator$index.log" 2>&1 &
+		${GENERATOR_FLAGS:-} ${PROFILE:+--cpu-profile "$output_directory/generator$index.pprof"} >"$output_directory/generator$index.log" 2>&1 &
 	generator_pids[index]=$!
 done
 until grep -q '^ *2s ' "$output_directory/generator0.log"; do
