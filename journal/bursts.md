@@ -34,7 +34,7 @@ A large read that lacks memory waits for it, and fails only if no other read sen
 That alone still refused 82 of 300 reads (42 through a proxy). The running reads had taken the client's whole share, so a new request of 1 KiB found no room to wait.
 Waiting reads now have a budget of their own, a quarter as large, and all 300 succeed.
 
-Responses up to 64 KiB are still copied at once, so a client that requests half of the output budget in such responses at the same time can lose some.
+Responses up to 64 KiB are still copied at once, so a client that requests half of the output budget in such responses at the same time could lose some, until [they waited too](medium-read-burst.md).
 
 ## Changed tests
 

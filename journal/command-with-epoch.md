@@ -21,7 +21,19 @@ They create, move or delete their lease's own contenders, and could follow a lat
 | One lock, 10 waiters | 2,375 (2,253 to 2,849) | 1,853 (1,709 to 2,097) |
 | 100 locks, 2 waiters each | 21,892 (19,318 to 25,267) | 15,378 (15,338 to 18,656) |
 
-It was first left out, because it also extends an open bug to all lock traffic: each confirmed call of a [slow worker](slow-client-write-order.md) delays the host's others by up to 3 s. But that costs only time, and the manual of 0.5 promised the order.
+At full size the cost is smaller. These are three alternating runs of `queued-locks.sh handover,many,queue deployed` on 32 AMD cores, with up to 1.1 cores of steal:
+
+| | Unconfirmed (`95731d96`) | Confirmed (`0373cd5e`) |
+|---|---|---|
+| Handovers a second, 1,000 waiters | 645, 659, 667 | 538, 587, 589 |
+| Grants a second of 8,000 locks | 69,064, 73,489, 74,158 | 74,617, 71,637, 72,810 |
+| Their handover p99 in ms | 53, 29, 21 | 18, 52, 53 |
+| Jobs a second of 60,000 workers | 49,221, 50,296, 49,987 | 50,738, 50,218, 50,473 |
+| Their claims' p50 / p99 in ms | 10 / 45, 6.6 / 23, 6.3 / 20 | 15 / 94, 11 / 30, 10 / 34 |
+
+None of the six had a refusal, so they did not reproduce the 113,033 of [release 0.5](release-0.5.md).
+
+The fix was first left out, because it also extends an open bug to all lock traffic: each confirmed call of a [slow worker](slow-client-write-order.md) delays the host's others by up to 3 s. But that costs only time, and the manual of 0.5 promised the order.
 
 ## Intermediaries and late cancellations
 

@@ -107,3 +107,21 @@ func TestSlowProxyAcceptsBurstOfLargePuts(t *testing.T) {
 		return err
 	})
 }
+
+// The responses are about twice the part of the output budget that one connection may hold.
+func TestBurstOfMediumReadsIsAnswered(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit", "1GiB"}}).NewClient()
+	for _, burst := range []struct{ readCount, valueBytes int }{{1200, 60_000}, {3000, 24_000}} {
+		t.Logf("burst %+v", burst)
+		value := bytes.Repeat([]byte("v"), burst.valueBytes)
+		putValue(t, client, "key", string(value))
+		runBurst(t, []*clientv3.Client{client}, burst.readCount, func(ctx context.Context, kv pb.KVClient, _ int) error {
+			response, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")})
+			if err == nil && (len(response.Kvs) != 1 || !bytes.Equal(response.Kvs[0].Value, value)) {
+				return fmt.Errorf("the response has %d keys or another value, expected the value of the put", len(response.Kvs))
+			}
+			return err
+		})
+	}
+}

@@ -100,10 +100,19 @@ func (b *readBatch) respondToUnaryRead(
 ) {
 	value := b.value
 	b.value = fsm.ValueReference{}
+	responseBytes, largeReads := len(response)+len(value.Value), b.executor.largeReads
+	isMemoryScarce := responseBytes > largeread.MinWaitingResponseBytes && largeReads.IsMemoryScarce()
+	var backlog *rpc.ResponseBacklog
+	if isMemoryScarce {
+		backlog = rpc.FindResponseBacklog(r.call)
+	}
 	switch {
 	case err == fsm.ErrOverBudget, //nolint:errorlint // errors.Is compares status messages by reflection.
-		len(response)+len(value.Value) > largeread.MaxCopiedResponseBytes && b.executor.largeReads.IsMemoryScarce():
+		responseBytes > largeread.MaxCopiedResponseBytes && isMemoryScarce:
 		b.executor.startLargeRead(flushQueue, r.call, *options, r.kind, slices.Clone(r.Body))
+	case backlog != nil:
+		evaluate := b.executor.buildEvaluation(new(*options), r.kind, slices.Clone(r.Body))
+		largeReads.NewRead(r.call, r.call.IsAbandoned).StartAfterBacklog(flushQueue, r.call, backlog, len(r.Body), responseBytes, evaluate)
 	case err == nil && value.Value != nil:
 		r.call.ReplyVectored(flushQueue, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
 	default:
@@ -111,16 +120,21 @@ func (b *readBatch) respondToUnaryRead(
 	}
 }
 
+// buildEvaluation returns a read that can run beside the pollers. It keeps options and body.
+func (e *Executor) buildEvaluation(options *fsm.QueryOptions, kind ReadKind, body []byte) fsm.Evaluation {
+	options.ValueReference = nil
+	options.MinLogTime = e.node.Replica.GetEstimatedLogTime()
+	return func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
+		options.Budget = budget
+		return evaluateRead(query, options, kind, body)
+	}
+}
+
 // startLargeRead evaluates a read beside the pollers. It keeps body.
 func (e *Executor) startLargeRead(
 	flushQueue *rpc.FlushQueue, call rpc.Call, options fsm.QueryOptions, kind ReadKind, body []byte,
 ) {
-	options.ValueReference = nil
-	options.MinLogTime = e.node.Replica.GetEstimatedLogTime()
-	evaluate := func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
-		options.Budget = budget
-		return evaluateRead(query, &options, kind, body)
-	}
+	evaluate := e.buildEvaluation(&options, kind, body)
 	finish := func(flushQueue *rpc.FlushQueue, err error) {
 		if err != nil {
 			call.Fail(flushQueue, err)

@@ -28,6 +28,8 @@ const (
 	ResponsePartBytes = 192 << 10
 	// MaxCopiedResponseBytes is the most that a response adds to its connection's backlog at once while memory is scarce.
 	MaxCopiedResponseBytes = rpc.ResponseSliceBytes
+	// MinWaitingResponseBytes is the size up to which a response takes less memory than its waiting read would.
+	MinWaitingResponseBytes = requestOverheadBytes
 	// memoryStallTimeout ends the wait of a read for memory if no other read has sent anything meanwhile.
 	memoryStallTimeout = time.Second
 	// pausedReadBytes estimates the stack and state of a read between its time slices.
@@ -185,6 +187,26 @@ func (r *Read) StartEvaluation(flushQueue *rpc.FlushQueue, call rpc.Call, reques
 	}
 	r.startOnCore(func() {
 		r.finishRead(finish, r.answerCall(call, evaluate, r.sendResponse))
+	})
+}
+
+// StartAfterBacklog is StartEvaluation for a call whose response of about responseBytes would lengthen backlog.
+func (r *Read) StartAfterBacklog(
+	flushQueue *rpc.FlushQueue, call rpc.Call, backlog *rpc.ResponseBacklog, requestBytes, responseBytes int, evaluate fsm.Evaluation,
+) {
+	if r.waitingMemory.SetBytes(requestBytes+requestOverheadBytes) != nil {
+		call.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	backlog.WaitForRoom(responseBytes, func(finishWait func()) {
+		r.startOnCore(func() {
+			defer finishWait()
+			r.finishRead(func(flushQueue *rpc.FlushQueue, err error) {
+				if err != nil {
+					call.Fail(flushQueue, err)
+				}
+			}, r.answerCall(call, evaluate, r.sendResponse))
+		})
 	})
 }
 

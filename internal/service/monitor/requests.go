@@ -157,6 +157,11 @@ func (c *measuredCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 
 func (c *measuredCall) PrefetchState() { rpc.Prefetch(c.Call) }
 
+// FindResponseBacklog implements rpc.FindResponseBacklog.
+func (c *measuredCall) FindResponseBacklog() *rpc.ResponseBacklog {
+	return rpc.FindResponseBacklog(c.Call)
+}
+
 // IsOriginAbandoned implements rpc.IsOriginAbandoned.
 func (c *measuredCall) IsOriginAbandoned() bool { return rpc.IsOriginAbandoned(c.Call) }
 

@@ -80,6 +80,7 @@ type writerState struct {
 	progressPings      progressPings
 	eventWindow        eventWindow
 	eventHold          eventHold
+	responseWaiters    responseWaiters
 }
 
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.

@@ -129,6 +129,7 @@ func (s *stream) updatePendingLocked() {
 	s.countedPendingBytes += delta
 	if c.pendingBytes += delta; s.isUnary {
 		c.pendingUnaryBytes += delta
+		c.startResponseWaitersLocked()
 	} else if s.sendsParts {
 		c.pendingPartBytes += delta
 	}
