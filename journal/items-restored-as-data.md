@@ -10,7 +10,7 @@
 
 - A restore leaves items unchanged.
 - An export describes each item in a bucket of its own. etcd ignores that bucket, but keeps it through restores, defragmentations and snapshots. An import adds the items whose keys still have their create revisions, with their priorities, attempts and policies.
-- From cluster version 6 an item's record has a mark, which a range returns on request. `undo` lists a deleted item, writes the other keys and exits with 1. With `--submit-items` it submits them, with `since_revision`, so that a repetition runs none twice.
+- From cluster version 6 an item's record has a mark, which a range returns on request. `undo` lists a deleted item and exits with 1. At first it [wrote the other keys](undo-deletes-dead-letters.md) even so. With `--submit-items` it submits them, with `since_revision`, so that a repetition runs none twice.
 
 **Rejected.** Recognizing items by their names: `shop/items/42` is data. Submitting by default: the history has neither an item's priority and policy, nor whether its deletion was a completion.
 

@@ -22,8 +22,8 @@ const maxTerminalRowCount = 10
 
 type undoOptions struct {
 	*connectionOptions
-	isConfirmed, shouldOverwrite, isForced, submitsItems bool
-	ambiguousChoice                                      string
+	isConfirmed, shouldOverwrite, isForced, submitsItems, skipsItems bool
+	ambiguousChoice                                                  string
 	// The changes from firstRevision through lastRevision are undone.
 	firstRevision, lastRevision int64
 }
@@ -51,6 +51,7 @@ func newUndoCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.isForced, "force", false, "also write the keys for which a concurrent change cannot be ruled out")
 	command.Flags().BoolVar(&options.submitsItems, "submit-items", false,
 		"submit the deleted items of queues again, also completed ones, in key order and with the default priority and limits")
+	command.Flags().BoolVar(&options.skipsItems, "skip-items", false, "write the other keys although items of queues are omitted")
 	command.Flags().Var(choiceFlag{value: &options.ambiguousChoice, choices: []string{ambiguousAsItems, ambiguousAsData}}, "ambiguous-items",
 		"how to treat deleted keys from before cluster version 6 that may be items; needed only if the command lists any")
 	options.setKeyCompletion(command)
@@ -150,21 +151,14 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	if counts[actionSubmit] > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "%d items to submit again\n", counts[actionSubmit])
 	}
-	var omissionErr error
-	if counts[actionOmitItem] > 0 {
-		omissionErr = fmt.Errorf("%d keys are listed as %s and not written, because a put cannot restore an item of a queue. "+
-			"--submit-items submits those that are absent, also completed ones, in key order and with the default priority and limits",
-			counts[actionOmitItem], actionOmitItem)
+	if counts[actionKeepOutcome] > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "keeping %d dead letters and results of items that do not return\n", counts[actionKeepOutcome])
 	}
-	if counts[actionOmitAmbiguous] > 0 {
-		omissionErr = errors.Join(omissionErr, fmt.Errorf("%d keys are listed as %s and not written, because before cluster version 6 "+
-			"an item of a queue looks like data. Pass --ambiguous-items=items with --submit-items, or --ambiguous-items=data",
-			counts[actionOmitAmbiguous], actionOmitAmbiguous))
+	// Any write can push the omitted values out of the history, before a run with other flags reads them.
+	if err := buildOmissionError(counts); err != nil && !o.skipsItems {
+		return errors.Join(err, errors.New("nothing written: decide about those keys, or pass --skip-items to write only the others"))
 	}
 	if plan.stepCount == 0 && !plan.directory.hasSteps {
-		if omissionErr != nil {
-			return omissionErr
-		}
 		return reportFailure(command, exitConditionFailed, "nothing written: every key is kept")
 	}
 	if plan.stepCount > 0 && !o.isConfirmed && !askForConfirmation(command) {
@@ -194,7 +188,7 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 			"Delete those that must not exist:\n\t%s", len(uncertainKeys), strings.Join(uncertainKeys, "\n\t")), plan.directory.removeSteps())
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "wrote %d keys; %d had been written since the preview\n", writtenCount, plan.stepCount-writtenCount)
-	return errors.Join(omissionErr, plan.directory.removeSteps())
+	return plan.directory.removeSteps()
 }
 
 // printPreview builds plan, and returns the number of keys of each action.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"quorate/client"
+	"quorate/internal/state/workqueue"
 )
 
 // undoHistory follows a prefix for as long as `undo` runs, because the current state does not show a key that was written and deleted again.
@@ -27,6 +29,8 @@ type undoHistory struct {
 	mutex sync.Mutex
 	// changeRevisions holds each key's first change after lastRevision, which may be a write of `undo` itself.
 	changeRevisions map[string]int64
+	// itemDeletionRevisions holds the first undone deletion of each key in the form of an item, if several revisions are undone.
+	itemDeletionRevisions map[string]int64
 	// leasedKeys had a lease in an undone revision.
 	leasedKeys      map[string]bool
 	watchedRevision int64
@@ -39,6 +43,7 @@ func loadUndoHistory(checkpoint *os.File, firstRevision, lastRevision int64) (*u
 	h := &undoHistory{
 		lastRevision: lastRevision, checkpoint: checkpoint, watchedRevision: lastRevision,
 		changeRevisions: map[string]int64{}, leasedKeys: map[string]bool{}, progress: make(chan struct{}),
+		itemDeletionRevisions: map[string]int64{},
 	}
 	// The states before and after a single revision show every lease, and its events can be very many.
 	if firstRevision < lastRevision {
@@ -86,6 +91,10 @@ func (h *undoHistory) recordEvents(events []*mvccpb.Event, revision int64) error
 		switch changed := event.Kv; {
 		case changed.ModRevision <= h.lastRevision && changed.Lease != 0:
 			h.leasedKeys[string(changed.Key)] = true
+		case changed.ModRevision <= h.lastRevision && event.Type == mvccpb.DELETE:
+			if name, _ := workqueue.ParseItemKey(changed.Key); name != nil && h.itemDeletionRevisions[string(changed.Key)] == 0 {
+				h.itemDeletionRevisions[string(changed.Key)] = changed.ModRevision
+			}
 		case changed.ModRevision > h.lastRevision && h.changeRevisions[string(changed.Key)] == 0:
 			h.changeRevisions[string(changed.Key)] = changed.ModRevision
 			_, _ = protodelim.MarshalTo(&records, &mvccpb.KeyValue{Key: changed.Key, ModRevision: changed.ModRevision})
@@ -126,6 +135,13 @@ func (h *undoHistory) getChangeRevision(key []byte) int64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.changeRevisions[string(key)]
+}
+
+// getItemDeletionRevision takes the key of an item that the undone revisions have deleted.
+func (h *undoHistory) getItemDeletionRevision(key []byte) int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return cmp.Or(h.itemDeletionRevisions[string(key)], h.lastRevision)
 }
 
 func (h *undoHistory) hadLease(key []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -105,6 +106,40 @@ func (p *undoPlan) chooseStepLease(ctx context.Context, before, after *mvccpb.Ke
 		return omissionStepLease, nil
 	}
 	return 0, nil
+}
+
+// findOutcomeRevisions returns the revisions that have deleted an item which the plan does not bring back.
+// A key that such a revision has created is that item's dead letter or result, and may be its only trace.
+func (p *undoPlan) findOutcomeRevisions(ctx context.Context, targetRevision, lastRevision int64) (map[int64]bool, error) {
+	revisions := map[int64]bool{}
+	return revisions, p.compareRevisions(ctx, targetRevision, lastRevision, func(before, after *mvccpb.KeyValue) error {
+		if before == nil || before.CreateRevision == after.GetCreateRevision() {
+			return nil
+		}
+		if kind, err := p.classifyKey(ctx, before); err != nil || kind == kindData {
+			return err
+		}
+		step, action, err := p.buildStep(ctx, before, after)
+		if step != nil && !action.isWrite() {
+			revisions[p.history.getItemDeletionRevision(before.Key)] = true
+		}
+		return err
+	})
+}
+
+// buildOmissionError explains the omitted keys among counts, or returns nil if there is none.
+func buildOmissionError(counts map[undoAction]int) (err error) {
+	if counts[actionOmitItem] > 0 {
+		err = fmt.Errorf("%d keys are listed as %s, because a put cannot restore an item of a queue. "+
+			"--submit-items submits those that are absent, also completed ones, in key order and with the default priority and limits",
+			counts[actionOmitItem], actionOmitItem)
+	}
+	if counts[actionOmitAmbiguous] > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys are listed as %s, because before cluster version 6 "+
+			"an item of a queue looks like data. Pass --ambiguous-items=items with --submit-items, or --ambiguous-items=data",
+			counts[actionOmitAmbiguous], actionOmitAmbiguous))
+	}
+	return err
 }
 
 // No step writes a lease, so its Lease marks the steps of actionSubmit, actionOmitItem and actionOmitAmbiguous.

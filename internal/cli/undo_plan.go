@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -30,6 +31,8 @@ const (
 	actionKeepChanged undoAction = "keep-changed"
 	// A key with a lease belongs to a process. Restoring or deleting that of a lock would give the lock a second holder.
 	actionKeepLeased undoAction = "keep-leased"
+	// actionKeepOutcome keeps the dead letter or a result of an item that does not return to its queue.
+	actionKeepOutcome undoAction = "keep-outcome"
 	// actionSubmit restores a deleted item of a queue.
 	actionSubmit undoAction = "submit"
 	// actionOmitItem leaves out a key that was an item on only one side of the undone revisions, which no put changes.
@@ -41,7 +44,7 @@ const (
 func (a undoAction) isOmission() bool { return a == actionOmitItem || a == actionOmitAmbiguous }
 
 func (a undoAction) isWrite() bool {
-	return a != actionKeepChanged && a != actionKeepLeased && !a.isOmission()
+	return a != actionKeepChanged && a != actionKeepLeased && a != actionKeepOutcome && !a.isOmission()
 }
 
 // undoPlan holds the writes that undo a range of revisions.
@@ -114,6 +117,62 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 	if err := p.updateHistory(ctx); err != nil {
 		return err
 	}
+	// A dead letter can precede its item in key order. The undo of a plain deletion needs no second scan.
+	findOutcomeRevisions := sync.OnceValues(func() (map[int64]bool, error) {
+		return p.findOutcomeRevisions(ctx, targetRevision, lastRevision)
+	})
+	// Flush returns the error of any earlier write.
+	steps := bufio.NewWriter(p.file)
+	err := p.compareRevisions(ctx, targetRevision, lastRevision, func(before, after *mvccpb.KeyValue) error {
+		step, action, err := p.buildStep(ctx, before, after)
+		if step == nil {
+			return err
+		}
+		if action.isWrite() && after.GetCreateRevision() > targetRevision {
+			outcomeRevisions, err := findOutcomeRevisions()
+			if err != nil {
+				return err
+			}
+			if outcomeRevisions[after.CreateRevision] {
+				action = actionKeepOutcome
+			}
+		}
+		reportKey(action, step.Key)
+		if action.isWrite() || action.isOmission() {
+			_, _ = protodelim.MarshalTo(steps, step)
+		}
+		if action.isWrite() {
+			p.stepCount++
+		}
+		return nil
+	})
+	return cmp.Or(err, steps.Flush())
+}
+
+// buildStep returns the step that leads from after back to before, or nil if they are equal. One of them may be nil.
+func (p *undoPlan) buildStep(ctx context.Context, before, after *mvccpb.KeyValue) (*mvccpb.KeyValue, undoAction, error) {
+	stepLease, err := p.chooseStepLease(ctx, before, after)
+	if err != nil {
+		return nil, "", err
+	}
+	if before != nil && after != nil && before.Lease == after.Lease && stepLease == 0 && bytes.Equal(before.Value, after.Value) {
+		return nil, "", nil
+	}
+	key := cmp.Or(before, after).Key
+	step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
+	step.CreateRevision = int64(len(after.GetValue()))
+	step.Lease = stepLease
+	if stepLease == omissionStepLease || stepLease == ambiguityStepLease {
+		step.Value = nil
+	}
+	if before.GetLease() != 0 || after.GetLease() != 0 || p.history.hadLease(key) {
+		return step, actionKeepLeased, nil
+	}
+	return step, p.getStepAction(step), nil
+}
+
+// compareRevisions visits each key of the prefix with its versions at two revisions, of which an absent one is nil.
+func (p *undoPlan) compareRevisions(ctx context.Context, targetRevision, lastRevision int64, visit func(before, after *mvccpb.KeyValue) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	reader := clientv3.NewKVFromKVClient(itemMarkReader{pb.NewKVClient(p.store.GetConnection())}, nil)
 	pullKeys := func(revision int64) (next func() (*mvccpb.KeyValue, bool), stop func()) {
@@ -131,8 +190,6 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 	defer stopAfter()
 	defer cancel(nil)
 
-	// Flush returns the error of any earlier write.
-	steps := bufio.NewWriter(p.file)
 	pendingBefore, _ := nextBefore()
 	pendingAfter, _ := nextAfter()
 	for (pendingBefore != nil || pendingAfter != nil) && ctx.Err() == nil {
@@ -149,32 +206,11 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			after = pendingAfter
 			pendingAfter, _ = nextAfter()
 		}
-		stepLease, err := p.chooseStepLease(ctx, before, after)
-		if err != nil {
+		if err := visit(before, after); err != nil {
 			return err
 		}
-		if before != nil && after != nil && before.Lease == after.Lease && stepLease == 0 && bytes.Equal(before.Value, after.Value) {
-			continue
-		}
-		step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
-		step.CreateRevision = int64(len(after.GetValue()))
-		step.Lease = stepLease
-		if stepLease == omissionStepLease || stepLease == ambiguityStepLease {
-			step.Value = nil
-		}
-		action := p.getStepAction(step)
-		if before.GetLease() != 0 || after.GetLease() != 0 || p.history.hadLease(key) {
-			action = actionKeepLeased
-		}
-		reportKey(action, key)
-		if action.isWrite() || action.isOmission() {
-			_, _ = protodelim.MarshalTo(steps, step)
-		}
-		if action.isWrite() {
-			p.stepCount++
-		}
 	}
-	return cmp.Or(context.Cause(ctx), steps.Flush())
+	return context.Cause(ctx)
 }
 
 // undoPass orders the steps. Deletions have their own transactions, because past --quota a replica refuses any that has a put.

@@ -1,0 +1,20 @@
+# `undo` deleted dead letters without restoring their items
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** A defective worker moved 40 items to the dead letters. `undo` of those revisions deleted the dead letters, omitted the items, and advised `--submit-items`. Its own deletions had by then pushed the items out of the history.
+
+**Cause.** A move to the dead letters is a put and a deletion in one revision, and the plan treated the two keys separately. It also wrote before the operator had decided about the omitted keys.
+
+**Fix.**
+
+- If any key is omitted, nothing is written until a flag decides. The new `--skip-items` writes the other keys. Even a plain restore of data could push the omitted values out of the history.
+- A key stays, as `keep-outcome`, if its revision deleted an item that does not return. That also covers an item whose ID was submitted again later, where the command had exited with 0, and the results of completions.
+
+**Rejected.** Keeping the omitted values in the plan's directory: the only copy of an item would be in a temporary directory.
+
+**Cost.** A second scan of the prefix if the undone revisions have created a key.
+
+**What remains.** The command sees only PREFIX. An undo of `q/dead/` alone deletes the dead letters that it lists, as `del` would. So does one that races with a new submission of the same ID after its preview.
+
+**Tests.** `TestUndoCommandDeletesDeadLetterOnlyIfItsItemReturns`. `TestUndoCommandSubmitsItemsOrNamesThem` expected the first run to write the data, and now requires that only with `--skip-items`.
