@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"quorate/internal/replica"
@@ -25,7 +27,7 @@ func (p RestorePoint) precedesBase(base Base) bool {
 
 // LoadState returns a follower at point. Its revision exceeds point.Revision only if the command or the expiry of that
 // revision also caused later ones, which are grants of locks and claims of items. A restore ends both, and such a claim
-// is no attempt.
+// is no attempt. Its revision is lower only if those up to point.Revision have changed nothing but the keys of locks.
 //
 // The state of point.Time has no write that was sent later, and its GetCompleteTime is at most TimeTolerance earlier.
 func (a *Archive) LoadState(ctx context.Context, point RestorePoint) (*Follower, error) {
@@ -37,12 +39,17 @@ func (a *Archive) LoadState(ctx context.Context, point RestorePoint) (*Follower,
 	if err != nil {
 		return nil, err
 	}
+	if point.Revision != 0 {
+		return a.loadRevision(ctx, bases[position], point.Revision)
+	}
 	follower, err := a.NewFollower(ctx, bases[position])
-	if err != nil || follower.GetRevision() == point.Revision {
-		return follower, err
+	if err != nil {
+		return nil, err
 	}
 	if point.Time.IsZero() {
-		err = follower.replayToRevision(ctx, point.Revision)
+		if err = follower.ApplySegments(ctx); err != nil {
+			err = follower.explainEarlyEnd(err)
+		}
 	} else if err = follower.replayToTime(ctx, point.Time); err == nil {
 		err = follower.checkLaterTimes(ctx, point.Time, bases[position+1:])
 	}
@@ -76,19 +83,48 @@ func newRepeatedTimeError(instant time.Time, revision int64) error {
 		"use --to-revision", FormatTime(instant), revision)
 }
 
-// replayToRevision replays to the end if revision is 0.
-func (f *Follower) replayToRevision(ctx context.Context, revision int64) error {
-	if revision != 0 {
-		f.ObserveStep = func(replica.Step) bool { return f.GetRevision() < revision }
+// loadRevision stops after the step that reaches revision, unless only that step's later revisions change data.
+// A transaction does that if it first has to write the guard or the contender of a lock.
+func (a *Archive) loadRevision(ctx context.Context, base Base, revision int64) (*Follower, error) {
+	earlierStepCount, earlierRevision := 0, base.Revision
+	follower, err := a.replayUntil(ctx, base, func(f *Follower, stepCount int) bool {
+		if f.GetRevision() < revision {
+			earlierStepCount = stepCount
+			earlierRevision = f.GetRevision()
+		}
+		return f.GetRevision() >= revision
+	})
+	if err != nil || follower.GetRevision() == revision {
+		return follower, err
 	}
-	err := f.ApplySegments(ctx)
-	switch {
-	case errors.Is(err, replica.ErrReplayStopped):
-		return f.Machine.RefundLaterClaims(revision)
-	case err == nil && revision == 0:
-		return nil
+	hasEarlierData, earlierErr := follower.Machine.HasDataChanges(earlierRevision+1, revision)
+	hasLaterData, laterErr := follower.Machine.HasDataChanges(revision+1, follower.GetRevision())
+	if err := cmp.Or(earlierErr, laterErr); err != nil {
+		return nil, err
 	}
-	return f.explainEarlyEnd(err)
+	if hasEarlierData || !hasLaterData {
+		return follower, follower.Machine.RefundLaterClaims(revision)
+	}
+	// The memory need not hold two states.
+	runtime.GC()
+	return a.replayUntil(ctx, base, func(_ *Follower, stepCount int) bool { return stepCount == earlierStepCount })
+}
+
+// replayUntil returns the first state from base on for which isReached is true. stepCount is 0 for base itself.
+func (a *Archive) replayUntil(ctx context.Context, base Base, isReached func(f *Follower, stepCount int) bool) (*Follower, error) {
+	follower, err := a.NewFollower(ctx, base)
+	if err != nil || isReached(follower, 0) {
+		return follower, err
+	}
+	stepCount := 0
+	follower.ObserveStep = func(replica.Step) bool {
+		stepCount++
+		return !isReached(follower, stepCount)
+	}
+	if err := follower.ApplySegments(ctx); !errors.Is(err, replica.ErrReplayStopped) {
+		return nil, follower.explainEarlyEnd(err)
+	}
+	return follower, nil
 }
 
 // replayToTime applies the entries that certainly precede instant. If the next ones may precede it by more than

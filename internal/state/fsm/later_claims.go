@@ -28,3 +28,16 @@ func (m *Machine) RefundLaterClaims(revision int64) error {
 	}
 	return err
 }
+
+// HasDataChanges reports whether firstRevision through lastRevision have changed a key that EndFormerLocks would keep.
+func (m *Machine) HasDataChanges(firstRevision, lastRevision int64) (hasChanges bool, _ error) {
+	// Unlike belongsToLock, it also finds the guard of a contender that has been deleted since.
+	isData := func(version *kv.KeyValue) bool {
+		return version.Version != 0 && !isCertainContender(version) && (version.Lease == 0 || !isGuardOrMarker(version.Key, version.Value))
+	}
+	err := m.store.ReadHistory(firstRevision, lastRevision, nil, func(event *kv.Event) bool {
+		hasChanges = isData(&event.KeyValue) || isData(&event.Previous)
+		return !hasChanges
+	})
+	return hasChanges, err
+}
