@@ -12,13 +12,15 @@ It cannot choose one itself, because it does not know how many revisions the ear
 | Place of the record | Verdict |
 |---|---|
 | An extended attribute of the source | Chosen. It moves with a rename, and no listing, checksum or earlier release sees it |
+| The same attribute on the new data directory | Added later. It orders the restores of copies, buckets and different backups on one member, if that directory is emptied and not removed, as a mount point is |
+| The parent of the data directory | Rejected: one drill with a high `--revision` would block every restore below `/var/lib` |
 | A file beside the backup, or an object in the archive | Rejected: scripts that rotate backups would count it, and a restore needs only read access to a bucket |
 | The witness directory | Rejected: clocks go wrong at the reboot that empties it |
 | The clocks of the other members | Rejected: they join after the revision is chosen, and wall time decides nothing in a cluster |
 
-**What remains.** A copy without attributes, another backup of the same cluster, a read-only source and a bucket have no record. The second restore then has the input that a first one would have at that reading of the clock, so no rule can refuse only one of them
+**What remains.** A copy without attributes, another backup of the same cluster, a read-only source and a bucket have no record, and neither has a new data directory. Take two runs: in one, a cluster was restored from a copy at 13:00 and has been lost, and a machine whose clock shows 12:00 restores the backup; in the other, it is 12:00 and nothing was restored before. The second restore then has the input that a first one would have at that reading of the clock, so no rule can refuse only one of them
 (`TestKnownIssueSecondRestoreWithEarlierClockRepeatsTokens`). A clock that is only just above the record also passes, although the earlier cluster may have issued more.
 
 **Cost.** After a drill with a `--revision` above the clock, each restore of that source needs the flag.
 
-**Test.** archive: `TestRestoreRefusesRevisionBelowEarlierOneOfItsSource`.
+**Test.** archive: `TestRestoreRefusesRevisionBelowEarlierOneOfItsSource`, `TestRestoreRefusesRevisionBelowEarlierOneOfItsDataDirectory`.

@@ -180,7 +180,7 @@ func newArchiveRestoreCommand() *cobra.Command {
 				return nil, err
 			}
 			follower.Machine.ReplaceAuthState(authState)
-			options.record = backup.ReadRestoreRecord(location.location)
+			options.record = backup.ReadRestoreRecord(location.location, options.target.DataDirectory)
 			printRestorePoint(command.ErrOrStderr(), point, follower)
 			return follower.Machine, nil
 		})
@@ -201,6 +201,9 @@ func printRestorePoint(output io.Writer, point archive.RestorePoint, follower *a
 			archive.FormatTime(follower.GetCompleteTime()), point.Time.Sub(follower.GetCompleteTime()).Round(time.Millisecond))
 	case point.Revision != 0 && follower.GetRevision() > point.Revision:
 		fmt.Fprintf(output, "the change of revision %d also caused the grants and claims up to revision %d, which end\n",
+			point.Revision, follower.GetRevision())
+	case follower.GetRevision() < point.Revision:
+		fmt.Fprintf(output, "revision %d has the data of revision %d: only locks, which end, have changed between them\n",
 			point.Revision, follower.GetRevision())
 	}
 	if point.Revision == 0 && follower.HasEstimatedTime() {

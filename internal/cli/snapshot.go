@@ -292,10 +292,11 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
 			if *isEmpty {
+				options.record = backup.ReadRestoreRecord(options.target.DataDirectory)
 				return fsm.New(), nil
 			}
 			_, machine, err := loadState(arguments[0])
-			options.record = backup.ReadRestoreRecord(arguments[0])
+			options.record = backup.ReadRestoreRecord(arguments[0], options.target.DataDirectory)
 			return machine, err
 		})
 	}

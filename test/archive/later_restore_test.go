@@ -87,3 +87,24 @@ func TestRestoreRefusesRevisionBelowEarlierOneOfItsSource(t *testing.T) {
 	_, err := cluster.RunQuorate("snapshot", "export", backupPath, filepath.Join(t.TempDir(), "etcd.db"))
 	requireErrorText(t, err, "fencing tokens would repeat")
 }
+
+func TestRestoreRefusesRevisionBelowEarlierOneOfItsDataDirectory(t *testing.T) {
+	t.Parallel()
+	c, dataDirectory := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	if err := unix.Setxattr(dataDirectory, "user.test", []byte("1"), 0); errors.Is(err, unix.ENOTSUP) {
+		t.Skip("the temporary directory has no extended attributes")
+	}
+	restoreNewBackup := func(revision int64) error {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		testutil.RequireResult(c.RunQuorate("snapshot", "save", backupPath))(t)
+		for _, entry := range testutil.RequireResult(os.ReadDir(dataDirectory))(t) {
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(dataDirectory, entry.Name())))
+		}
+		_, err := cluster.RunQuorate("snapshot", "restore", backupPath, "--data-dir", dataDirectory, "--revision", strconv.FormatInt(revision, 10))
+		return err
+	}
+	for _, revision := range []int64{0, 0, time.Now().Add(time.Hour).UnixMicro()} {
+		testutil.RequireNoError(t, restoreNewBackup(revision))
+	}
+	requireErrorText(t, restoreNewBackup(0), dataDirectory, "fencing tokens would repeat")
+}
