@@ -101,7 +101,7 @@ func serveUntilPromoted(
 			return formerStore, nil
 		}
 		options := restoreOptions{target: s.target, revision: promotion.Revision, restoreDelay: promotion.RestoreDelay}
-		options.record = backup.ReadRestoreRecord(location)
+		options.record = backup.ReadRestoreRecord(location, config.DataDirectory)
 		machine, err := s.preparePromotion(ctx, promotion, &options)
 		if err != nil {
 			s.logger.Warn("refused a promotion", "reason", err)
@@ -169,6 +169,7 @@ func (s *standbyServer) handleRequest(ctx context.Context, conn net.Conn) {
 		s.sendResponse(conn, standbyResponse{})
 	case s.standby.GetStatus().ClusterID == 0:
 		// The request would interrupt the loading of a base.
+		s.standby.RetryBases()
 		s.sendResponse(conn, standbyResponse{Error: "the standby has no state yet"})
 	default:
 		select {

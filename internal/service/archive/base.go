@@ -33,15 +33,19 @@ func (b Base) GetName() string {
 	return baseDirectory + "/" + fmt.Sprintf(baseNameFormat, b.Index, b.Revision, b.Time.UnixMicro(), b.ClusterID)
 }
 
+// parseBaseName takes a name in baseDirectory.
+func parseBaseName(name string) (base Base, isBase bool) {
+	var unixMicroseconds int64
+	_, err := fmt.Sscanf(name, baseNameFormat, &base.Index, &base.Revision, &unixMicroseconds, &base.ClusterID)
+	base.Time = time.UnixMicro(unixMicroseconds).UTC()
+	return base, err == nil && base.GetName() == baseDirectory+"/"+name
+}
+
 // ListBases returns the bases, the oldest first.
 func (a *Archive) ListBases(ctx context.Context) (bases []Base, _ error) {
 	names, err := a.store.ListObjects(ctx, baseDirectory, "")
 	for _, name := range names {
-		var base Base
-		var unixMicroseconds int64
-		_, err := fmt.Sscanf(name, baseNameFormat, &base.Index, &base.Revision, &unixMicroseconds, &base.ClusterID)
-		base.Time = time.UnixMicro(unixMicroseconds).UTC()
-		if err == nil && base.GetName() == baseDirectory+"/"+name {
+		if base, isBase := parseBaseName(name); isBase {
 			bases = append(bases, base)
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -41,10 +42,11 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 				"if no client can reach them; two clusters would grant the same locks", strings.Join(names, ", "))
 		}
 	}
+	s.RetryBases()
 	var growthDeadline time.Duration
 	for s.follower != nil {
 		readTime := clock.ReadBootTime()
-		err := s.readToEnd(ctx)
+		err := s.readToEnd(ctx, options)
 		s.publishStatus(err)
 		if growthDeadline == 0 {
 			growthDeadline = clock.ReadBootTime() + lastWriteDelay
@@ -55,7 +57,7 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 		case s.follower == nil:
 		case err != nil && !options.AcceptsDataLoss:
 			return nil, fmt.Errorf("the standby has not reached the end of the archive: %w; "+
-				"try again, or pass --accept-data-loss to promote the state that it has", err)
+				"repair the archive and try again, or pass --accept-data-loss to promote the state that it has", err)
 		case options.IsForced || s.growth.isQuiet(readTime):
 			return s.follower.Machine, nil
 		case s.growth.changeTime > growthDeadline:
@@ -68,14 +70,14 @@ func (s *Standby) PreparePromotion(ctx context.Context, options PromotionOptions
 	return nil, fmt.Errorf("the standby has no state: %s", s.GetStatus().Problem)
 }
 
-// readToEnd also loads a base that is ahead of the log.
-func (s *Standby) readToEnd(ctx context.Context) error {
+// readToEnd also loads a base that is ahead of the log, and one behind a gap or a bad object unless options accept that loss.
+func (s *Standby) readToEnd(ctx context.Context, options PromotionOptions) error {
 	hasNewerBase, err := s.readLogToEnd(ctx)
-	if err != nil || !hasNewerBase {
+	if !hasNewerBase && (s.follower == nil || !s.isBlocked || options.AcceptsDataLoss) {
 		return err
 	}
-	if err := s.loadNewerBase(ctx); err != nil {
-		return err
+	if baseErr := s.loadNewerBase(ctx); baseErr != nil {
+		return errors.Join(err, baseErr)
 	}
 	_, err = s.readLogToEnd(ctx)
 	return err

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,7 +44,8 @@ func (s StandbyStatus) computeLagSeconds(wallTime time.Time, bootTime time.Durat
 	return max(wallAge, bootTime-s.completeBootTime).Seconds()
 }
 
-// Standby keeps the newest state of an archive in memory. Any goroutine may call GetStatus, and only one at a time the other methods.
+// Standby keeps the newest state of an archive in memory. Any goroutine may call GetStatus and RetryBases,
+// and only one at a time the other methods.
 type Standby struct {
 	store  objectstore.Store
 	logger *slog.Logger
@@ -54,14 +56,16 @@ type Standby struct {
 	isBlocked bool
 	// minBaseIndex excludes the bases that a follower has passed, and badBases those that are damaged or foreign.
 	minBaseIndex uint64
-	badBases     map[Base]bool
-	growth       growthHistory
-	logLimiter   rate.Sometimes
+	badBases     map[objectstore.ObjectVersion]error
+	// shouldRetryBases empties badBases before its next use.
+	shouldRetryBases atomic.Bool
+	growth           growthHistory
+	logLimiter       rate.Sometimes
 }
 
 // NewStandby returns a Standby without state.
 func NewStandby(store objectstore.Store, logger *slog.Logger) *Standby {
-	s := &Standby{store: store, logger: logger, badBases: map[Base]bool{}}
+	s := &Standby{store: store, logger: logger, badBases: map[objectstore.ObjectVersion]error{}}
 	s.logLimiter.Interval = failureLogInterval
 	s.status.Store(&StandbyStatus{Problem: "the standby is loading a base"})
 	return s
@@ -69,6 +73,9 @@ func NewStandby(store objectstore.Store, logger *slog.Logger) *Standby {
 
 // GetStatus returns the status after the latest attempt to read the archive.
 func (s *Standby) GetStatus() StandbyStatus { return *s.status.Load() }
+
+// RetryBases lets the standby read the damaged bases again, because a repair can keep a file's size and modification time.
+func (s *Standby) RetryBases() { s.shouldRetryBases.Store(true) }
 
 // FollowArchive applies the archive as it grows, until ctx ends. It can be called again.
 func (s *Standby) FollowArchive(ctx context.Context) {
@@ -91,31 +98,52 @@ func (s *Standby) FollowArchive(ctx context.Context) {
 	}
 }
 
-// loadNewerBase keeps the present state until the newer one is complete: if the store fails, that is the only copy.
+// loadNewerBase loads the newest usable base that is ahead of the present state. It keeps that state until the newer
+// one is complete: if the store fails, that is the only copy.
 func (s *Standby) loadNewerBase(ctx context.Context) error {
 	source, err := Open(ctx, s.store)
 	if err != nil {
 		return err
 	}
-	bases, err := source.ListBases(ctx)
-	switch {
-	case err != nil:
-		return err
-	case len(bases) == 0:
-		return ErrNoBase
-	case s.follower != nil && s.follower.archive.ClusterID != source.ClusterID:
+	if s.follower != nil && s.follower.archive.ClusterID != source.ClusterID {
 		return s.follower.archive.checkCluster(descriptionName, source.ClusterID)
 	}
-	bases = slices.DeleteFunc(bases, func(base Base) bool { return base.Index < s.minBaseIndex || s.badBases[base] })
-	if len(bases) == 0 {
-		return errors.New("the standby waits for a newer base")
+	if s.shouldRetryBases.Swap(false) {
+		clear(s.badBases)
 	}
-	base := bases[len(bases)-1]
+	var objects []objectstore.ObjectVersion
+	for object, err := range s.store.VisitVersions(ctx, baseDirectory, "") {
+		if err != nil {
+			return err
+		}
+		if _, isBase := parseBaseName(object.Name); isBase {
+			objects = append(objects, object)
+		}
+	}
+	if len(objects) == 0 {
+		return ErrNoBase
+	}
+	var damage error
+	for _, object := range slices.Backward(objects) {
+		base, _ := parseBaseName(object.Name)
+		if base.Index < s.minBaseIndex {
+			break
+		}
+		if s.badBases[object] == nil {
+			err := s.loadBase(ctx, source, base)
+			if _, isBad := errors.AsType[*ObjectError](err); !isBad {
+				return err
+			}
+			s.badBases[object] = err
+			s.logger.Error("the standby cannot use a base", "error", err)
+		}
+		damage = cmp.Or(damage, s.badBases[object])
+	}
+	return errors.Join(damage, errors.New("the standby waits for a newer base"))
+}
+
+func (s *Standby) loadBase(ctx context.Context, source *Archive, base Base) error {
 	follower, err := source.NewFollower(ctx, base)
-	if _, isBad := errors.AsType[*ObjectError](err); isBad {
-		s.badBases[base] = true
-		s.logger.Error("the standby cannot use a base", "error", err)
-	}
 	if err != nil {
 		return err
 	}
