@@ -70,6 +70,7 @@ func newArchiveRunCommand() *cobra.Command {
 			return err
 		}
 		options.Endpoints = endpoints
+		options.HasPassword = connection.user != ""
 		options.Timeout = connection.timeout
 		options.Logger = logging.buildLogger(command)
 		options.ReadWallTime = clock.ReadWallTime

@@ -395,6 +395,22 @@ func TestLagRisesWithoutQuorum(t *testing.T) {
 	waitForMetric(t, archiver.metricsAddress, "quorate_archive_lag_seconds", func(lag float64) bool { return lag < 3 })
 }
 
+func TestArchiverWithPasswordOutlastsAuthChanges(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	location := t.TempDir()
+	runCommands := func(commandLines ...string) {
+		for _, commandLine := range commandLines {
+			testutil.RequireResult(c.Replicas[0].RunEtcdctl(strings.Fields(commandLine)...))(t)
+		}
+	}
+	runCommands("user add root:secret", "user grant-role root root")
+	startArchiver(t, c, location, "--user", "root:secret")
+	waitUntilArchived(t, c, location)
+	runCommands("auth enable", "--user root:secret role add other", "--user root:secret auth disable")
+	putAndArchive(t, c, location, "key")
+}
+
 func TestBackupRoleSufficesAndGetsNoSigningKey(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

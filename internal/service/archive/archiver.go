@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -40,6 +41,8 @@ type ArchiverOptions struct {
 	// Connect returns an authenticated connection to one endpoint, whose calls fail at once if it is down.
 	// It calls observeBytes with the size of each read from the network.
 	Connect func(ctx context.Context, endpoint string, observeBytes func(byteCount int)) (*grpc.ClientConn, error)
+	// HasPassword means that Connect logs in whenever auth is enabled.
+	HasPassword bool
 	// ReadWallTime is the clock of this machine.
 	ReadWallTime func() time.Time
 	// Timeout is the silence of a replica after which the log continues from another.
@@ -207,7 +210,7 @@ func (r *endpointRotation) handleFailure(err error) error {
 		r.failureTime = clock.ReadMonotonic()
 	}
 	r.failureCodes[r.endpointIndex] = status.Code(err)
-	if isRefusal(err) {
+	if isRefusal(err) && (!r.options.HasPassword || !isOutdatedLogin(err)) {
 		r.refusal = fmt.Errorf("%s from %s: %w", r.activity, r.getEndpoint(), err)
 	}
 	if r.refusal != nil && r.hasTriedAll() {
@@ -220,6 +223,11 @@ func (r *endpointRotation) handleFailure(err error) error {
 
 func isRefusal(err error) bool {
 	return slices.Contains([]codes.Code{codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument}, status.Code(err))
+}
+
+// isOutdatedLogin reports whether err can mean that the auth settings have changed since a connection's login.
+func isOutdatedLogin(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCAuthOldRevision)
 }
 
 // minProgressBytes exceeds the pings of a replica that sends no data.
