@@ -65,7 +65,7 @@ func newMemberCommand() *cobra.Command {
 					return err
 				}
 			}
-			return admin.removeMember(ctx, member)
+			return admin.removeMember(ctx, member, !isForced)
 		})).Flags().BoolVar(&isForced, "force", false, "allow a removal that leaves one voter; a single replica cannot grow again")
 	addSubcommand("move-leader MEMBER", "Hand leadership to a voter",
 		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
@@ -90,6 +90,7 @@ func bindMember(action func(context.Context, *memberAdmin, *pb.Member, []string)
 	}
 }
 
+// checkRemainingMembers explains what the leader would refuse, and covers a leader of release 0.5.
 func checkRemainingMembers(ctx context.Context, admin *memberAdmin, removed *pb.Member) error {
 	members, err := admin.listMembers(ctx)
 	if err == nil && len(members) == 2 {
@@ -146,7 +147,8 @@ func replaceMember(ctx context.Context, admin *memberAdmin, reference, address s
 		err = admin.promoteWhenReady(ctx, added, func() error { return checkNotReplaced(ctx, admin, old, added, countVoters(initialMembers)) })
 	}
 	if err == nil {
-		err = admin.removeMember(ctx, old)
+		// The replacement of the only voter is to leave one.
+		err = admin.removeMember(ctx, old, old.IsLearner || countVoters(initialMembers) > 1)
 		// Another command or the leader has removed it meanwhile.
 		if errors.Is(err, rpctypes.ErrMemberNotFound) {
 			err = nil

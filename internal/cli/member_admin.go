@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/platform/clock"
@@ -149,7 +150,7 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 	}
 	for _, learner := range obsoleteLearners {
 		fmt.Fprintf(a.progress, "learner %s was added as %q at %s\n", describeMember(learner), name, getFirstAddress(learner.PeerURLs))
-		if err := a.removeMember(ctx, learner); err != nil {
+		if err := a.removeMember(ctx, learner, true); err != nil {
 			return nil, err
 		}
 	}
@@ -237,15 +238,27 @@ func (a *memberAdmin) moveLeader(ctx context.Context, targetID uint64) error {
 	})
 }
 
+// redundancyKeeper is a ClusterClient whose removals have wire.KeepsRedundancyField.
+type redundancyKeeper struct{ pb.ClusterClient }
+
+func (k redundancyKeeper) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest, options ...grpc.CallOption) (*pb.MemberRemoveResponse, error) {
+	request.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.KeepsRedundancyField, 1))
+	return k.ClusterClient.MemberRemove(ctx, request, options...)
+}
+
 // removeMember moves leadership away first, which spares the clients an election.
-func (a *memberAdmin) removeMember(ctx context.Context, member *pb.Member) error {
+func (a *memberAdmin) removeMember(ctx context.Context, member *pb.Member, keepsRedundancy bool) error {
+	remover := a.client.Cluster
+	if keepsRedundancy {
+		remover = clientv3.NewClusterFromClusterClient(redundancyKeeper{clientv3.RetryClusterClient(a.client)}, a.client)
+	}
 	if leaderID, err := a.findLeaderID(ctx); err == nil && leaderID == member.ID {
 		if err := a.moveLeader(ctx, 0); err != nil {
 			fmt.Fprintf(a.progress, "cannot move leadership away from %s: %v\n", describeMember(member), err)
 		}
 	}
 	for attempt := 0; ; attempt++ {
-		_, err := callWithTimeout(ctx, a.options, a.client.MemberRemove, member.ID)
+		_, err := callWithTimeout(ctx, a.options, remover.MemberRemove, member.ID)
 		// The member may have served the request itself, and stopped before it answered.
 		if isUnavailable(err) && attempt < maxRemoveRetries {
 			time.Sleep(memberPollInterval)

@@ -35,6 +35,9 @@ type MembershipChange struct {
 	// ExpectedVoters, unless it is empty, is FormatVoters of the membership against which the proposer has checked the change.
 	// A leader of release 0.5 ignores it.
 	ExpectedVoters string `json:"expectedVoters,omitempty"`
+	// KeepsRedundancy refuses a removal that leaves one member, or that of a voter which leaves one voter.
+	// A leader of release 0.5 ignores it.
+	KeepsRedundancy bool `json:"keepsRedundancy,omitempty"`
 }
 
 // ChangeError is the reason for which a leader refused a MembershipChange.
@@ -55,6 +58,7 @@ const (
 	ErrVoterNotReady    ChangeError = "a promotion to an odd number of voters needs every voter to be healthy; remove failed members first"
 	ErrQuorumAtRisk     ChangeError = "too few healthy voters would remain for a quorum"
 	ErrVotersChanged    ChangeError = "another change of the voters has preceded this one"
+	ErrRedundancyAtRisk ChangeError = "the removal would leave one voter or one member"
 	ErrSingleReplica    ChangeError = "a one-replica cluster cannot grow in place; back it up and restore it as a larger cluster"
 )
 
@@ -121,6 +125,8 @@ func (n *Node) validateChange(change MembershipChange) ChangeOutcome {
 	case current.CountVoters() == 2 && changed.CountVoters() == 1 && slices.ContainsFunc(changed, isPendingSpare):
 		// The caller may have seen three voters, of which a spare is replacing one.
 		return ChangeOutcome{Error: ErrChangeInProgress}
+	case change.KeepsRedundancy && (len(changed) == 1 || (changed.CountVoters() == 1 && current.CountVoters() > 1)):
+		return ChangeOutcome{Error: ErrRedundancyAtRisk}
 	case change.Kind == ChangePromote && !n.isHealthy(change.Member.ID):
 		return ChangeOutcome{Error: ErrLearnerNotReady}
 	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(isWorking):

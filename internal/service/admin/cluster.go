@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/raft"
+	"quorate/internal/replica"
 	"quorate/internal/service/audit"
 	"quorate/internal/service/node"
 	"quorate/internal/transport/netaddr"
@@ -45,6 +47,9 @@ type clusterService struct {
 	options ClusterOptions
 }
 
+// reversalTimeout outlasts a failover.
+const reversalTimeout = 10 * time.Second
+
 var etcdChangeErrors = map[raft.ChangeError]error{
 	raft.ErrMemberNotFound:  rpctypes.ErrGRPCMemberNotFound,
 	raft.ErrMemberExists:    rpctypes.ErrGRPCMemberExist,
@@ -62,7 +67,8 @@ func describeMemberID(id raft.MemberID) slog.Attr {
 }
 
 // changeMembership authorizes and commits one change. peerURLs applies to additions and updates.
-func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) (_ []*pb.Member, err error) {
+func (s *clusterService) changeMembership(ctx context.Context, change raft.MembershipChange, peerURLs []string) (_ []*pb.Member, err error) {
+	kind, member := change.Kind, &change.Member
 	logOutcome := s.audit.BeginAction(ctx, actionsByChangeKind[kind], describeMemberID(member.ID), slog.String("peerURLs", audit.TruncateText(strings.Join(peerURLs, ","))))
 	defer func() { logOutcome(err) }()
 	_, err = s.access.ConfirmRoot(ctx)
@@ -77,9 +83,9 @@ func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeK
 	}
 	var membership raft.Membership
 	if kind == raft.ChangeUpdate {
-		membership, err = s.updateAddress(ctx, member)
+		membership, err = s.updateAddress(ctx, *member)
 	} else {
-		membership, err = s.node.Replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
+		membership, err = s.node.Replica.ChangeMembership(ctx, change)
 	}
 	if refusal, isRefused := errors.AsType[raft.ChangeError](err); isRefused {
 		if etcdErr, hasEquivalent := etcdChangeErrors[refusal]; hasEquivalent {
@@ -98,10 +104,42 @@ func (s *clusterService) updateAddress(ctx context.Context, update raft.Member) 
 			return nil, err
 		}
 		change := raft.MembershipChange{Kind: raft.ChangeUpdate, Member: update, ExpectedVoters: checked.FormatVoters()}
-		if membership, err := s.node.Replica.ChangeMembership(ctx, change); !errors.Is(err, raft.ErrVotersChanged) {
+		membership, err := s.node.Replica.ChangeMembership(ctx, change)
+		if err == nil {
+			return membership, s.revertUnsafeUpdate(ctx, checked, membership, update)
+		} else if !errors.Is(err, raft.ErrVotersChanged) {
 			return membership, err
 		}
 	}
+}
+
+// revertUnsafeUpdate repeats the check if updated has further changes of the voters of checked, as a leader of release 0.5 allows.
+// The open connections still give a quorum for the reversal.
+func (s *clusterService) revertUnsafeUpdate(ctx context.Context, checked, updated raft.Membership, update raft.Member) error {
+	former, _ := checked.FindMember(update.ID)
+	index := slices.IndexFunc(updated, func(member raft.Member) bool {
+		return member.ID == update.ID && member.PeerAddress == update.PeerAddress
+	})
+	if index < 0 {
+		return nil
+	}
+	reverted := slices.Clone(updated)
+	reverted[index].PeerAddress = former.PeerAddress
+	if reverted.FormatVoters() == checked.FormatVoters() {
+		return nil
+	}
+	refusal := s.checkAddressUpdate(reverted, update)
+	if refusal == nil {
+		return nil
+	}
+	// The caller's deadline must not leave the unsafe address.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reversalTimeout)
+	defer cancel()
+	reversal := raft.MembershipChange{Kind: raft.ChangeUpdate, Member: raft.Member{ID: update.ID, PeerAddress: former.PeerAddress}}
+	if _, err := s.node.Replica.ChangeMembership(ctx, reversal); err != nil {
+		return replica.ErrOutcomeUnknown
+	}
+	return refusal
 }
 
 // checkAddressUpdate refuses a voter's new address if no majority would answer at its addresses. Open connections hide that until they end.
@@ -192,7 +230,7 @@ func chooseMemberID(peerURLs []string, membership raft.Membership) raft.MemberID
 // MemberAdd adds a member without a name. The member publishes its name when it has started.
 func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
 	member := raft.Member{ID: chooseMemberID(request.PeerURLs, s.node.Replica.GetStatus().Membership), IsLearner: request.IsLearner}
-	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
+	members, err := s.changeMembership(ctx, raft.MembershipChange{Kind: raft.ChangeAdd, Member: member}, request.PeerURLs)
 	if err != nil {
 		return nil, err
 	}
@@ -201,17 +239,19 @@ func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddReq
 }
 
 func (s *clusterService) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest) (*pb.MemberRemoveResponse, error) {
-	members, err := s.changeMembership(ctx, raft.ChangeRemove, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	change := raft.MembershipChange{Kind: raft.ChangeRemove, Member: raft.Member{ID: raft.MemberID(request.ID)}}
+	change.KeepsRedundancy = wire.DecodeKeepsRedundancy(request.ProtoReflect().GetUnknown())
+	members, err := s.changeMembership(ctx, change, nil)
 	return &pb.MemberRemoveResponse{Header: s.node.NewHeader(0), Members: members}, err
 }
 
 func (s *clusterService) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
-	members, err := s.changeMembership(ctx, raft.ChangeUpdate, raft.Member{ID: raft.MemberID(request.ID)}, request.PeerURLs)
+	members, err := s.changeMembership(ctx, raft.MembershipChange{Kind: raft.ChangeUpdate, Member: raft.Member{ID: raft.MemberID(request.ID)}}, request.PeerURLs)
 	return &pb.MemberUpdateResponse{Header: s.node.NewHeader(0), Members: members}, err
 }
 
 func (s *clusterService) MemberPromote(ctx context.Context, request *pb.MemberPromoteRequest) (*pb.MemberPromoteResponse, error) {
-	members, err := s.changeMembership(ctx, raft.ChangePromote, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	members, err := s.changeMembership(ctx, raft.MembershipChange{Kind: raft.ChangePromote, Member: raft.Member{ID: raft.MemberID(request.ID)}}, nil)
 	return &pb.MemberPromoteResponse{Header: s.node.NewHeader(0), Members: members}, err
 }
 
