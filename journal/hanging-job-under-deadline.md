@@ -14,6 +14,6 @@
 | Only the worker's first job counts | Busy workers would take the item with `claim_next` nearly every time |
 | The job must have had half of the worker's time | Idle workers with staggered deadlines would pass it on for ever, because the oldest gets it |
 
-**Cost.** A healthy job that is its worker's longest at the deadline uses an attempt, as every interrupted job did in 0.5. Python reads private attributes of asyncio, and scans the loop's timers once per iterator. A cancellation by the program's own timer, by a timeout that starts or is rescheduled after the first job has arrived, or on another event loop than asyncio's, is still a shutdown. So is a signal from `timeout`: limit the job itself in these cases.
+**Cost.** A healthy job that is its worker's longest at the deadline uses an attempt, as every interrupted job did in 0.5. Python reads private attributes of asyncio, and scans the loop's timers once per iterator. A timer that calls the task's `cancel` counts too. A watchdog task that sleeps and then cancels makes the same call as a shutdown after that time, so no rule can charge only one of them (`TestKnownIssueWatchdogOfPythonWorkerUsesNoAttempt`). A cancellation by a timer with a callback of the program, by a timeout that starts or is rescheduled after the first job has arrived, or on another event loop than asyncio's, is still a shutdown. So is a signal from `timeout`: limit the job itself in these cases.
 
 **Tests.** `TestDeadlineOfWorkUsesAttemptOfLongestJob`, `test_timeout_around_iteration_uses_attempt_of_hanging_job`.

@@ -42,7 +42,7 @@ func newQueueWorkCommand() *cobra.Command {
 		Long: "Claim an item of the queue NAME, and run COMMAND with the item's value as its standard input, as `lock` does.\n" +
 			"It also gets QUORATE_JOB_ID and QUORATE_JOB_ATTEMPT. The exit code 0 completes the item, and any other returns it\n" +
 			"to the queue. Then claim the next one. With --jobs, exit with the code of the last job.\n" +
-			"With --output-prefix, a job that exits with 0 after a signal to the worker returns too, without using an attempt.",
+			"After a signal to the worker, a failed job uses no attempt. With --output-prefix, any job then counts as failed.",
 		Example: "  quorate queue work renders --output-prefix images/ -- ./render.sh",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
@@ -100,8 +100,14 @@ func (o *workOptions) runJobs(command *cobra.Command, store *client.Client, name
 			_ = job.ReleaseUnused()
 			return err
 		}
-		_ = job.Release()
-		if finishedCount == o.jobCount || o.wasInterruptedByKeyboard || command.Context().Err() != nil {
+		// As in both packages, a job that the worker's shutdown interrupts uses no attempt.
+		isStopping := o.wasInterruptedByKeyboard || command.Context().Err() != nil
+		if isStopping && job.Context().Err() == nil {
+			_ = job.ReleaseUnused()
+		} else {
+			_ = job.Release()
+		}
+		if finishedCount == o.jobCount || isStopping {
 			return err
 		}
 		if exitCode != 0 {

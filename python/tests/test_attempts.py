@@ -140,10 +140,17 @@ async def run_under_timeout(work: Awaitable[object], timeout: float) -> None:
         await work
 
 
+async def run_under_timer(work: Awaitable[object], timeout: float) -> None:
+    task = asyncio.ensure_future(work)
+    asyncio.get_running_loop().call_later(timeout, task.cancel)
+    await task
+
+
 TIMEOUT_RUNNERS: dict[str, Callable[[Awaitable[None], float], Awaitable[object]]] = {
     "timeout": run_under_timeout,
     "timeout of parent": lambda work, timeout: run_under_timeout(asyncio.gather(work), timeout),
     "wait_for": asyncio.wait_for,
+    "call_later": run_under_timer,
 }
 
 

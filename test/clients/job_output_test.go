@@ -93,6 +93,19 @@ func TestJobWithoutOutputThatFinishesAfterSignalIsCompleted(t *testing.T) {
 	cluster.WaitForKeyCount(t, c.NewClient(), "q/", 0)
 }
 
+func TestJobThatSignalInterruptsUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "queue", "submit", "q", "value", "--id", "a", "--max-attempts", "1"), 0, "a")
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT} {
+		worker := startCommand(t, c, "queue", "work", "q", "--", "sh", "-c", `echo attempt $QUORATE_JOB_ATTEMPT >&2; exec sleep 600`)
+		worker.WaitForLog("attempt 1")
+		worker.SendSignal(signal)
+		worker.WaitForExit()
+		requireValues(t, c.NewClient(), map[string]string{"q/items/a": "value"})
+	}
+}
+
 // The standard output of the command itself does not show the filter.
 func TestJobWithHiddenFilterRunsAgainAfterSignal(t *testing.T) {
 	t.Parallel()

@@ -102,13 +102,16 @@ def find_waiters(task: asyncio.Task[Any], *, includes_group_parents: bool = Fals
 
 
 def find_timeouts(task: asyncio.Task[Any]) -> list[asyncio.TimerHandle]:
-    """Return the timers of the asyncio.timeout blocks and wait_for calls that enclose task or one of its waiters."""
+    """Return the timers that end task or a waiter of it: those of timeout, wait_for, wait and call_later(t.cancel)."""
     waiters = find_waiters(task, includes_group_parents=True)
 
     def get_target(timer: asyncio.TimerHandle) -> object:
         callback = getattr(timer, "_callback", None)
         if callback and callback is _release_waiter:
             return getattr(timer, "_args", (None,))[0]
+        if getattr(callback, "__name__", "") == "cancel":
+            owner = getattr(callback, "__self__", None)
+            return owner if isinstance(owner, asyncio.Future) else None
         is_timeout = getattr(callback, "__qualname__", "") == "Timeout._on_timeout"
         return getattr(getattr(callback, "__self__", None), "_task", None) if is_timeout else None
 
