@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/api/coordinationpb"
 	"quorate/client"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
@@ -102,7 +103,7 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 	return holder, nil
 }
 
-// waitAsSuccessor announces a new lease in key after each outage that has ended the former one's session.
+// waitAsSuccessor announces a new lease in key after each outage or restore that has ended the former one's session.
 func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*client.Lock, error) {
 	var leaseID clientv3.LeaseID
 	attemptAdoption := func() (*client.Lock, error) {
@@ -133,7 +134,9 @@ func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*cl
 		holder, err := attemptAdoption()
 		isOutage := errors.Is(err, client.ErrLeaseUnconfirmed) || errors.Is(err, rpctypes.ErrLeaseNotFound) ||
 			errors.Is(err, client.ErrOutcomeUnknown) || isUnavailable(err)
-		if !isOutage {
+		isRestore := errors.Is(err, client.ErrClusterChanged) ||
+			coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_RESTORE_DELAY
+		if !isOutage && !isRestore {
 			return holder, err
 		}
 		if !clock.SleepUnlessDone(ctx, retryInterval) {

@@ -150,6 +150,27 @@ func TestSuccessorOutlastsOutage(t *testing.T) {
 	expectExit(t, successor, 0, ".*adopted")
 }
 
+// The successor's session outlasts the restore, and its new announcement falls into the restore delay.
+func TestSuccessorOutlastsRestore(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	successor := startCommand(t, c, "lock", "service", "--adopt", "--ttl", "10m", "--", "echo", "adopted")
+	cluster.WaitForKeyCount(t, c.NewClient(), "service/successor", 1)
+	path := filepath.Join(t.TempDir(), "backup")
+	testutil.RequireResult(c.RunQuorate("snapshot", "save", path))(t)
+	formerLeaseID := testutil.RequireResult(c.NewClient().Get(t.Context(), "service/successor"))(t).Kvs[0].Lease
+	c.Replicas[0].Kill()
+	c.Restore(path, "--restore-delay", "3s")
+	c.StartAll()
+	client := c.NewClient()
+	testutil.WaitUntil(t, "the successor is announced again", func() bool {
+		response, err := client.Get(t.Context(), "service/successor")
+		return !successor.IsRunning() || err == nil && response.Count == 1 && response.Kvs[0].Lease != formerLeaseID
+	})
+	expectExit(t, startCommand(t, c, "lock", "service", "--transfer", "--", "true"), 0, ".*")
+	expectExit(t, successor, 0, ".*adopted")
+}
+
 func TestCommandsRefuseOrNameWhatHasNoEffect(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
