@@ -19,5 +19,6 @@
 | A nested command reads the terminal | The inner `lock` stops with SIGTTIN, at which the outer one lends it | `TestNestedCommandReadsTerminalBeforePipeInScript` |
 | Ctrl-C | The guard forwards each SIGINT to the command's group. A first version sent it instead of the only SIGTERM, so a tester (a model) saw background jobs, and commands that continued, get only SIGKILL and no second Ctrl-C | `TestKeyboardInterruptReachesCommandBeforePipeInScript`, `TestCommandBeforePipeInScriptGetsEachInterruptAndThenSIGTERM` |
 | Ctrl-Z | The guard sees `lock` stopped within 0.1 s, and stops and continues the command with it. A handler of SIGTSTP was rejected, because `lock` would then stop even where no shell can continue it | `TestCommandBeforePipeStopsAndContinuesWithScript` |
+| Ctrl-Z with `--pid-namespace` | At first only `lock` stopped, because the namespace's `/proc` does not show it. The guard now opens its `stat` file before it mounts that | `TestCommandInPIDNamespaceBeforePipeStopsAndContinuesWithScript` |
 
-**Cost.** In a script, a command and a pager that both use the terminal still stop it. Before a pipe in a script, `kill -INT` of `lock` counts as Ctrl-C, and a reader under a wrapper that ignores SIGTTIN, as `timeout` does, never gets the terminal (`TestKnownIssueReaderUnderTimeoutBeforePipeInScriptGetsNoInput`). The guard sees only its own child stop, and a descendant's state does not tell a terminal read from SIGSTOP. With `--pid-namespace` the guard cannot see `lock`, so before a pipe in a script Ctrl-Z stops only that, and the guard ends the command at 70% of the TTL. A transfer to a successor whose session has just ended releases the lock.
+**Cost.** In a script, a command and a pager that both use the terminal still stop it. Before a pipe in a script, `kill -INT` of `lock` counts as Ctrl-C, and a reader under a wrapper that ignores SIGTTIN, as `timeout` does, never gets the terminal (`TestKnownIssueReaderUnderTimeoutBeforePipeInScriptGetsNoInput`). The guard sees only its own child stop, and a descendant's state does not tell a terminal read from SIGSTOP. A transfer to a successor whose session has just ended releases the lock.

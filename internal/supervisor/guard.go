@@ -99,6 +99,8 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 		binary.Read(scheduleReader, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return 0, fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
+	// The /proc of a new namespace does not show `lock`.
+	supervisorStat := openParentStat()
 	if isNamespaceInit() {
 		if err := prepareNamespace(); err != nil {
 			return 0, reportStartFailure(reportPipe, err)
@@ -124,6 +126,7 @@ func RunGuard(arguments []string) (exitCode int, err error) {
 	if schedule.IsOutputOpen {
 		os.Stdout.Close()
 	}
+	g.supervisorStat = supervisorStat
 	g.retainer.lockDescription = description
 	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return 0, fmt.Errorf("bind the command's process group to its guard: %w", err)
@@ -145,6 +148,8 @@ type guard struct {
 	bindings    groupBindings
 	retainer    lockRetainer
 	suspension  suspension
+	// supervisorStat is the result of openParentStat.
+	supervisorStat *os.File
 	// hasStoppedCommand is true while the command is stopped because `lock` is.
 	hasStoppedCommand bool
 	// interruptCount is the guardSchedule.InterruptCount that the command has received.
@@ -233,8 +238,7 @@ func (g *guard) followSupervisor(schedule guardSchedule) {
 		g.hasStoppedCommand = false
 		return
 	}
-	stat, err := processtree.ReadStat(os.Getppid())
-	isStopped := err == nil && stat.State == "T"
+	isStopped := isProcessStopped(g.supervisorStat)
 	if isStopped && !g.hasStoppedCommand {
 		_ = syscall.Kill(-g.commandID, syscall.SIGTSTP)
 	} else if !isStopped && g.hasStoppedCommand {

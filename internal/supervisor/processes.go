@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/processtree"
@@ -65,4 +67,23 @@ func CheckProcessFileSystem() error {
 			"stopped: mount this namespace's own, as `unshare --mount-proc` does")
 	}
 	return nil
+}
+
+// openParentStat opens /proc/PID/stat of the parent, which may be in an outer PID namespace. It returns nil after an error.
+func openParentStat() *os.File {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	stat, _ := self.Stat() // After an error, PPID is 0, which has no file.
+	file, _ := os.Open(fmt.Sprintf("/proc/%d/stat", stat.PPID))
+	return file
+}
+
+// isProcessStopped is false if statFile is nil, or its process has ended.
+func isProcessStopped(statFile *os.File) bool {
+	content := make([]byte, 128)
+	byteCount, _ := statFile.ReadAt(content, 0)
+	// The state follows the name, which is in parentheses and has at most 15 bytes.
+	return bytes.HasPrefix(content[bytes.LastIndexByte(content[:byteCount], ')')+1:], []byte(" T"))
 }

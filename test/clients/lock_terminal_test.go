@@ -237,6 +237,30 @@ func TestKnownIssueReaderUnderTimeoutBeforePipeInScriptGetsNoInput(t *testing.T)
 	}
 }
 
+func TestCommandInPIDNamespaceBeforePipeStopsAndContinuesWithScript(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root, or user namespaces")
+	}
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`bash -c '"$0" lock job --pid-namespace -- sh -c "echo $$ started; until grep -q resumed $1; do sleep 0.05; done" | cat; true' "$0" "$1" >> "$1"; `+
+			`read line; echo "$line" >> "$1"; fg; echo "code $?" >> "$1"`)
+	terminal.waitForLog("started")
+	var scriptID int
+	testutil.RequireResult(fmt.Sscan(launcher.ReadLog(terminal.logPath), &scriptID))(t)
+	terminal.writeInput("\x1a")
+	// The script's descendants are `lock`, its guard, the command and that one's child.
+	var hasStoppedProcess func(processID, depth int) bool
+	hasStoppedProcess = func(processID, depth int) bool {
+		stat, _ := processtree.ReadStat(processID)
+		return depth >= 3 && stat.State == "T" ||
+			slices.ContainsFunc(processtree.ListChildren(processID), func(childID int) bool { return hasStoppedProcess(childID, depth+1) })
+	}
+	testutil.WaitUntil(t, "the command or its child is stopped", func() bool { return hasStoppedProcess(scriptID, 0) })
+	terminal.writeInput("resumed\n")
+	terminal.waitForLog("resumed\ncode 0")
+}
+
 func TestCommandBeforePipeStopsAndContinuesWithScript(t *testing.T) {
 	t.Parallel()
 	terminal := startPipedScript(t, `sh -c "echo \$\$ started; until grep -q resumed $1; do sleep 0.05; done"`,
