@@ -44,6 +44,8 @@ type upstreamState struct {
 	formerClusterID atomic.Uint64
 	// isRolledBack is route.Router.IsRolledBack.
 	isRolledBack atomic.Bool
+	// isSiteLost is route.Router.IsSiteLost.
+	isSiteLost atomic.Bool
 	// failureTime is that of the latest failCalls. Only the routing uses it.
 	failureTime time.Duration
 	// unavailableError means that the call was not sent. It names the last failure.
@@ -100,6 +102,7 @@ func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Rou
 	p.outage.Store(int64(router.Outage))
 	p.lateThreshold.Store(int64(router.LateThreshold))
 	p.isRolledBack.Store(router.IsRolledBack())
+	p.isSiteLost.Store(router.IsSiteLost())
 	if router.Outage == 0 {
 		p.staleReads.closeLink()
 	}
@@ -192,7 +195,7 @@ func (p *Proxy) handleProbe(flushQueue *rpc.FlushQueue, call rpc.Call, request [
 	case call.GetMetadata(separateMetadataKey) != "" || len(request) > 0:
 		p.acceptCall(flushQueue, call, forwardedProbeMethod, request)
 	case own.Tier == 0 || time.Duration(p.outage.Load()) > unhealthyTimeout:
-		call.Fail(flushQueue, p.getUnavailableError(false))
+		call.Fail(flushQueue, p.buildProbeRefusal())
 	default:
 		now := flushQueue.ReadClock()
 		own.Tier, own.Zone, own.ProxyID, own.Clock = own.Tier+1, p.options.Zone, p.id, now+time.Duration(p.clockOffset.Load())

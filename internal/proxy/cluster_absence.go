@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv/outcome"
@@ -21,4 +22,21 @@ func isWaitingToJoin(ctx context.Context, l *link, probeErr error) bool {
 	}
 	_, err := l.conn.CallAndWait(ctx, maintenanceStatusMethod, nil)
 	return strings.Contains(status.Convert(err).Message(), outcome.WaitingToJoinText)
+}
+
+// siteLostSuffix ends the refusal of a probe if most of the refusing proxy's own upstreams are gone.
+const siteLostSuffix = "; most upstreams of that proxy are gone"
+
+// buildProbeRefusal lets a downstream proxy judge the site as if it had dialed this proxy's upstreams itself.
+func (p *Proxy) buildProbeRefusal() error {
+	// The error may quote the refusal of one upstream proxy.
+	message := strings.TrimSuffix(status.Convert(p.getUnavailableError(false)).Message(), siteLostSuffix)
+	if p.isSiteLost.Load() {
+		message += siteLostSuffix
+	}
+	return status.Error(codes.Unavailable, message)
+}
+
+func isSiteLostRefusal(probeErr error) bool {
+	return strings.HasSuffix(status.Convert(probeErr).Message(), siteLostSuffix)
 }

@@ -143,10 +143,13 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 	}
 	startTime := clock.ReadMonotonic()
 	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
-	if err == nil {
+	switch {
+	case err == nil:
 		l.status, err = batchrpc.DecodeStatus(response)
-	} else if isWaitingToJoin(ctx, l, err) {
+	case isWaitingToJoin(ctx, l, err):
 		err = route.ErrNoCluster
+	case isSiteLostRefusal(err):
+		err = fmt.Errorf("%w: %w", route.ErrNoCluster, err)
 	}
 	latency := clock.ReadMonotonic() - startTime
 	if err == nil {

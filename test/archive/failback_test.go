@@ -37,3 +37,22 @@ func TestProxyLeavesSiteWhoseReplicasWaitForCluster(t *testing.T) {
 	proxy.WaitUntilReady()
 	testutil.RequireResult(proxy.NewClient().Put(testutil.NewContext(t), "key", "value"))(t)
 }
+
+// The racks of the lost site still accept connections, and know no other site.
+func TestHostProxyLeavesRacksWhoseSiteIsLost(t *testing.T) {
+	t.Parallel()
+	formerSite, nextSite := cluster.Start(t, cluster.Options{ReplicaCount: 1}), cluster.New(t, cluster.Options{ReplicaCount: 1})
+	path := filepath.Join(t.TempDir(), "backup")
+	testutil.RequireResult(formerSite.RunQuorate("snapshot", "save", path))(t)
+	nextSite.Restore(path)
+	nextSite.StartAll()
+	formerRack, nextRack := formerSite.StartProxy(), nextSite.StartProxy()
+	host := formerSite.StartProxyTo([]string{formerRack.ClientAddress}, "--standby-endpoints", nextRack.ClientAddress)
+	client, ctx := host.NewClient(), testutil.NewContext(t)
+	formerSite.Replicas[0].Kill()
+	cluster.WaitUntil(t, "the host proxy follows the restored cluster", func() error {
+		_, err := client.Put(ctx, "key", "value")
+		return err
+	})
+	cluster.WaitForKeyCount(t, nextSite.NewClient(), "key", 1)
+}

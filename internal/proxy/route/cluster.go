@@ -8,8 +8,9 @@ import (
 	"quorate/internal/transport/batchrpc"
 )
 
-// ErrNoCluster is the result of a connection to a replica without an identity, which is part of no quorum.
-var ErrNoCluster = errors.New("the replica belongs to no cluster yet")
+// ErrNoCluster is the result of a connection to a replica without an identity, or to a proxy for which
+// Router.IsSiteLost is true. Neither leads to a quorum.
+var ErrNoCluster = errors.New("the upstream leads to no cluster")
 
 // RollbackError is the result of a connection to a cluster that lacks a revision which the proxy has seen.
 type RollbackError struct {
@@ -50,7 +51,7 @@ func (r *Router) checkCluster(u *Upstream, status *batchrpc.Status) error {
 	case !slices.Contains(status.AncestorIDs, r.ClusterID):
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x or one that was restored from it; "+
 			"to use it, restart this proxy with --cluster-id %[1]x", u.clusterID, r.ClusterID)
-	case r.isAtOtherSite(u.endpointState) && r.isSiteLost():
+	case r.isAtOtherSite(u.endpointState) && r.IsSiteLost():
 	case r.isAtOtherSite(u.endpointState) || !r.isClusterReplaced(status):
 		r.recordForeignCluster(u.endpointState)
 		return fmt.Errorf("the upstream belongs to cluster %x, expected %x, which may still run; "+

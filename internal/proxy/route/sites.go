@@ -27,9 +27,9 @@ func (r *Router) countSiteEndpoints() (count int) {
 	return count
 }
 
-// isSiteLost is isClusterReplaced for a restored cluster at the other site, which the operator has named as the successor.
+// IsSiteLost is isClusterReplaced for a restored cluster at the other site, which the operator has named as the successor.
 // The own site could still form a quorum if half of its addresses accept connections.
-func (r *Router) isSiteLost() bool {
+func (r *Router) IsSiteLost() bool {
 	survivorCount := 0
 	for e := range r.listSiteEndpoints {
 		if !e.isGone {
