@@ -582,6 +582,13 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [standby-two-states](standby-two-states.md) | A standby that loads a newer base holds two states: a reverted fix |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
 | [trust-socket-order](trust-socket-order.md) | `trust-disk` found no socket on a replica that answered |
+| [undo-deletes-dead-letters](undo-deletes-dead-letters.md) | `undo` deleted dead letters without restoring their items |
+| [restore-includes-next-write](restore-includes-next-write.md) | A restore to a revision had the write of the next one |
+| [standby-repaired-base](standby-repaired-base.md) | A standby never read a repaired base again |
+| [concurrent-removals](concurrent-removals.md) | Two concurrent removals left one replica |
+| [archiver-auth-enable](archiver-auth-enable.md) | `auth enable` ended an archiver that had a password |
+| [successor-after-restore](successor-after-restore.md) | `lock --adopt` exited after a restore |
+| [racks-of-lost-site](racks-of-lost-site.md) | A host proxy stayed with the rack proxies of a lost site |
 | [undo-large-value](undo-large-value.md) | One imported value above 4 MiB stopped `undo` |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
 | [undo-past-database-quota](undo-past-database-quota.md) | `undo` could not take back the change that exceeded `--quota` |

@@ -16,5 +16,6 @@
 A segment that is lost before the newest base, or damaged after that check, is found only by `archive verify`.
 
 **Not fixed.** If the last segments are lost and `head.json` is replaced by an older copy, the archive equals an earlier state of itself, byte for byte. No reader of the archive alone can tell the two apart, and refusing both would refuse every archive.
+The two runs are these. In one, the site is lost after the put of `kept`, and the restore must succeed with that key. In the other, `lost` is archived too, and the store then returns to the objects of the first run. The restore reads the same bytes in both.
 A second record of the end, in another object or an attribute, was considered again and not built. Whatever brings back an older head, such as a replica of the bucket that lags or a restored volume, brings back that record too.
 The restore prints the true time up to which it is complete, and an archiver repairs it while the cluster runs (`TestKnownIssueOlderHeadHidesLostSegments`).

@@ -13,7 +13,7 @@ The leader therefore keeps at least the size of its keys and history, up to the 
 Without that cap, a large store's log could compete for the space with a transfer that uses the disk. The first test would have passed without any pinned log; it now reads the pinned entry.
 
 That cap left a store above 512 MiB with the same endless restarts. Such a leader now keeps up to its size too, but only in the space that is free at the start of the transfer beyond a save, the transfer's own files and 512 MiB.
-On a disk of the least documented size the cap can still apply: a full disk would stop the leader, which is worse than a transfer that waits for fewer writes. The test covers the limit and the WAL at a scale of 1:256, not a transfer of that size.
+On a disk of the least documented size the cap can still apply: a full disk would stop the leader, which is worse than a transfer that waits for fewer writes (`TestKnownIssueLargeSnapshotLosesItsLogOnNearlyFullDisk`). A fix would have to slow the writes or stream the log beside the snapshot, and neither was built. The test covers the limit and the WAL at a scale of 1:256, not a transfer of that size.
 
 **Cost.** Under a memory limit of 1 GiB, the transfer of a small store starts again after less log than before: 128 MiB instead of 512 at the least.
 
