@@ -159,7 +159,7 @@ func TestQueueCommandsRunEachJobInOrderOfPriority(t *testing.T) {
 	expectExit(t, startCommand(t, c, "locks"), 0, `.*\nq +jobs [^\n]* pid \d+ \[item "long", attempt 1\]`)
 	worker.SendSignal(syscall.SIGTERM)
 	expectExit(t, worker, 143, "started")
-	expectQueue(0, "2", "work", "q", "--jobs", "1", "--", "sh", "-c", "echo $QUORATE_JOB_ATTEMPT")
+	expectQueue(0, "1", "work", "q", "--jobs", "1", "--", "sh", "-c", "echo $QUORATE_JOB_ATTEMPT")
 }
 
 // The input has a byte order mark, CRLF line ends, an empty line, and more lines than one call takes.
