@@ -18,4 +18,4 @@ Only runs that would have deadlocked change. The packages use `Acquire` for one 
 **What remains.** A `Mutex` on the lowest name of a larger set still waits for that set's older waiters and holders. A user with permission only for the names can read just `NAME` and keys under `NAME/`, and each of the latter is in the range of a `Mutex`.
 A key elsewhere needs a new permission rule, and a new request field, because the packages of 0.5 compute the key. That was not built.
 
-**Tests.** `TestMutexDoesNotDeadlockWithWaiterOfAcquireAny`, and the rule in the reference of `TestSharesAndGroupsAgreeWithReferenceAndAmongReplicas`. The first replaces a test that took whichever result came first, which now is a race between the grant and the error. Open: `TestKnownIssueMutexWaitsForHolderOfOtherNameOfSet`.
+**Tests.** `TestMutexDoesNotDeadlockWithWaiterOfAcquireAny`, and the rule in the reference of `TestSharesAndGroupsAgreeWithReferenceAndAmongReplicas`. The first replaces a test that took whichever result came first, which now is a race between the grant and the error. So is the tester's script, in which the grant came first in 7 of 10 runs. Open: `TestKnownIssueMutexWaitsForHolderOfOtherNameOfSet`.

@@ -17,3 +17,6 @@
 **Tests.** `TestSpareThatDiesBetweenStepsLeavesQuorum` and `TestSpareThatDiesAsVoterLeavesQuorum`.
 
 **The two late recoveries stay open.** `TestKnownIssueClusterWithSparesRecoversLate` and `TestKnownIssueMemberWithSmallWindowCatchesUpLate` are single seeds whose [causes](simulator.md#liveness-reports-beyond-the-first-2000-seeds) are a window of 1,000 bytes and frames that outlast their process. No fix was tried: a larger window would lift the bound on a follower's memory.
+
+Seed 200001201 has since come to pass, also without this change. Seeds 200004624 and 200001270 fail with and without it, with a late new member and the same window, so the test now has the first of them too.
+Of 2,500 seeds with spares, only the known 1000000000805 failed, and none of the first 2,000 without spares.

@@ -44,10 +44,11 @@ func TestKnownIssueAllVotersOfEarlierMembershipReturnAlone(t *testing.T) {
 	})
 }
 
-// A new member catches up through a window of 1,000 bytes, with syncs of up to 100 ms. A replica's window is at least 1 MiB.
+// A new member catches up through a window of 1,000 bytes, with syncs of up to 200 ms. A replica's window is at least 1 MiB.
 // A seed can pass after any change of timing. See journal/simulator.md.
 func TestKnownIssueMemberWithSmallWindowCatchesUpLate(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
 	runSeeds(t, 200001201, 1)
+	runSeeds(t, 200004624, 1)
 }
