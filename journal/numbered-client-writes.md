@@ -60,4 +60,4 @@ The largest part is HPACK, for a header that differs in each call. A client's fi
 Three runs under faults, with 679,000 writes from Go and 64,000 from Python, found no write that was executed twice or reported wrongly. They did find a stall:
 once a client's idle sessions had been replaced, a write tried each in turn, with a backoff. After a burst of 1,000 writes it did not finish in 100 s. The client now discards all idle sessions at the first unknown one.
 
-One user can fill the table or its 32 MiB of outcomes. Other clients then write without numbers, as before this change. Sessions age on log time, which stands still in an idle cluster without leases.
+One user could fill the table or its 32 MiB of outcomes, until [they were divided among users](session-shares.md). Other clients then write without numbers, as before this change. Sessions age on log time, which stands still in an idle cluster without leases.
