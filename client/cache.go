@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -170,7 +171,9 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	}
 	c.cluster, ctx = source, source.bindContext(ctx)
 	startTime := readClock()
-	values, revision, err := listing{client: c.client, key: c.key, rangeEnd: c.rangeEnd}.readValues(ctx)
+	keys := listing{client: c.client, key: c.key, rangeEnd: c.rangeEnd}
+	keys.expectsCompaction = errors.Is(c.err, rpctypes.ErrCompacted) && len(c.values) > pageKeyCount
+	values, revision, err := keys.readValues(ctx)
 	if err != nil {
 		return clientv3.ContextError(ctx, err)
 	}

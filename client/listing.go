@@ -22,14 +22,17 @@ const (
 type listing struct {
 	client        *Client
 	key, rangeEnd string
+	// expectsCompaction skips the attempt to read all pages at one revision, which a compaction would waste.
+	expectsCompaction bool
 }
 
 // readValues returns the values and their revision. It succeeds even if the pages take longer than the history lasts.
 func (l listing) readValues(ctx context.Context) (map[string]string, int64, error) {
-	values := map[string]string{}
-	revision, err := l.readPages(ctx, true, func(stored *mvccpb.KeyValue) {
-		values[string(stored.Key)] = string(stored.Value)
-	})
+	firstAttempt := l.readPinnedValues
+	if l.expectsCompaction {
+		firstAttempt = l.readValuesWithWatch
+	}
+	values, revision, err := firstAttempt(ctx)
 	for delay := maxRetryDelay; errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted); delay = increaseListingDelay(delay) {
 		if !sleepUnlessDone(ctx, chooseRetryDelay(delay, 0)) {
 			return nil, 0, context.Cause(ctx)
@@ -39,10 +42,16 @@ func (l listing) readValues(ctx context.Context) (map[string]string, int64, erro
 	return values, revision, err
 }
 
+func (l listing) readPinnedValues(ctx context.Context) (map[string]string, int64, error) {
+	values := map[string]string{}
+	revision, err := l.readPages(ctx, true, values)
+	return values, revision, err
+}
+
 func increaseListingDelay(delay time.Duration) time.Duration { return min(2*delay, maxListingDelay) }
 
-// readPages returns the revision of the last page. If isPinned, all pages have that of the first.
-func (l listing) readPages(ctx context.Context, isPinned bool, handleKey func(*mvccpb.KeyValue)) (int64, error) {
+// readPages fills values, and returns the revision of the last page. If isPinned, all have that of the first.
+func (l listing) readPages(ctx context.Context, isPinned bool, values map[string]string) (int64, error) {
 	request := &etcdserverpb.RangeRequest{Key: []byte(l.key), RangeEnd: []byte(l.rangeEnd), Limit: pageKeyCount}
 	for revision := int64(0); ; {
 		response, err := l.client.rawKV.Range(ctx, request)
@@ -59,7 +68,7 @@ func (l listing) readPages(ctx context.Context, isPinned bool, handleKey func(*m
 			request.Revision = revision
 		}
 		for _, stored := range response.Kvs {
-			handleKey(stored)
+			values[string(stored.Key)] = string(stored.Value)
 		}
 		if !response.More {
 			return revision, nil
@@ -84,9 +93,7 @@ func (l listing) readValuesWithWatch(ctx context.Context) (map[string]string, in
 	pageRevisions := make(chan int64, 1)
 	var pageReader sync.WaitGroup
 	pageReader.Go(func() {
-		revision, err := l.readPages(ctx, false, func(stored *mvccpb.KeyValue) {
-			values[string(stored.Key)] = string(stored.Value)
-		})
+		revision, err := l.readPages(ctx, false, values)
 		if err != nil {
 			cancel(err)
 			return

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from conftest import Deployment, Interceptors, Send
+from conftest import Deployment, Interceptors, Send, wait_until
 from google.protobuf.message import Message
 
 import quorate
@@ -53,3 +53,29 @@ def test_listing_is_exact_after_compactions_between_pages(
     else:
         key_values = list(next(reader.open_watch("list/", is_prefix=True, include_existing=True)).written_keys)
     assert [(stored.key, stored.value) for stored in key_values] == states[-1]
+
+
+def test_large_cache_keeps_its_pages_after_compacted_watch(
+    deployment: Deployment, interceptors: Interceptors, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    deployment.start_replica()
+    client = deployment.open_client()
+    client.run_transaction(*(quorate.Put(f"list/{index:02}", "") for index in range(KEY_COUNT)))
+    page_revisions: list[int] = []
+
+    async def change_before_page(_: Context, request: Message, send: Send) -> object:
+        if not isinstance(request, pb.RangeRequest) or request.limit != PAGE_KEY_COUNT:
+            return await send()
+        page_revisions.append(request.revision)
+        response = await send()
+        if len(page_revisions) == 3:
+            revisions = [await asyncio.to_thread(client.put_key, "list/00", value) for value in ("old", "new")]
+            await asyncio.to_thread(deployment.run_plain_etcdctl, f"compaction {revisions[-1]}")
+        return response
+
+    monkeypatch.setattr("quorate._connection._PAGE_KEY_COUNT", PAGE_KEY_COUNT)
+    monkeypatch.setattr("quorate.cache._MAX_SMALL_KEY_COUNT", PAGE_KEY_COUNT)
+    interceptors["Range"] = change_before_page
+    cache = client.open_cache("list/")
+    wait_until(lambda: cache.get_value("list/00") == b"new")
+    assert page_revisions[3:] == [0, 0, 0]

@@ -29,21 +29,29 @@ class ListingBackoff:
 
 
 async def list_range(
-    connection: Connection, context: Context, key_range: tuple[bytes, bytes], decode: Callable[[pb.KeyValue], _Value]
+    connection: Connection,
+    context: Context,
+    key_range: tuple[bytes, bytes],
+    decode: Callable[[pb.KeyValue], _Value],
+    expects_compaction: bool = False,
 ) -> tuple[dict[bytes, _Value], int]:
-    """Return the decoded keys in ascending order, and their revision. connection must be bound to a cluster."""
-    try:
-        return await connection.read_pages(context, *key_range, decode)
-    except RequestError as error:
-        if not is_compaction(error):
-            raise
+    """Return the decoded keys in ascending order, and their revision. connection must be bound to a cluster.
+
+    expects_compaction skips the attempt to read all pages at one revision, which a compaction would waste.
+    """
     backoff = ListingBackoff()
-    while True:
+    if not expects_compaction:
+        try:
+            return await connection.read_pages(context, *key_range, decode)
+        except RequestError as error:
+            if not is_compaction(error):
+                raise
         await backoff.sleep_unless_ended(context)
+    while True:
         try:
             return await _list_range_with_watch(connection, context, key_range, decode)
         except CompactedError:
-            continue
+            await backoff.sleep_unless_ended(context)
 
 
 async def _list_range_with_watch(

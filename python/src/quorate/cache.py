@@ -16,12 +16,14 @@ from ._interface import BlockingResource, Call, Resource, run_as_call
 from ._listing import MAX_LISTING_DELAY, ListingBackoff, list_range
 from ._runtime import Runtime
 from ._watch import PROGRESS_INTERVAL, Watcher
-from .errors import ClosedError, QuorateError
+from .errors import ClosedError, CompactedError, QuorateError
 from .transactions import decode_key, encode_key, encode_prefix
 
 # How long a cache counts as current after the start of a read whose revision it has reached.
 # A progress notice proves nothing: it may have waited behind events for any time.
 _MAX_LAG = 3 * PROGRESS_INTERVAL
+# A cache of more keys needs several pages.
+_MAX_SMALL_KEY_COUNT = 1000
 # No key is empty, so this entry of a cache's values can hold their revision and their change count.
 _HEADER_KEY = b""
 _HEADER = struct.Struct("qq")
@@ -164,7 +166,8 @@ class BaseCache(Resource):
         start_time = read_clock()
         values: dict[bytes, bytes | None]
         key_range = (self._key, self._range_end)
-        values, revision = await list_range(connection, context, key_range, lambda stored: stored.value)
+        expects_compaction = isinstance(self._error, CompactedError) and len(self._values) > _MAX_SMALL_KEY_COUNT
+        values, revision = await list_range(connection, context, key_range, lambda key: key.value, expects_compaction)
         values[_HEADER_KEY] = self._values.get(_HEADER_KEY)
         if values != self._values:
             self._signal_change()
