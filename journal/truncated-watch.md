@@ -12,13 +12,18 @@
 
 **Tests.** `TestWatchResumesAfterTruncatedMessage`, `test_watch_resumes_after_truncated_message`.
 
-## What remains
+## The status after an outage
 
-A tester (a model) that wrote none of the code saw `Internal` where the manual promises `Unavailable`. A replica that loses its quorum while a client has read only part of a response shows it (`TestKnownIssueWatchEndsWithInternalInsideResponse`).
-A shutdown and a revocation end a stream in the same way. The server sends `Unavailable`, but grpc-go replaces the status of a stream that ends inside a message. etcd's Go client resumes after either code.
+A tester (a model) that wrote none of the code saw `Internal` where the manual promises `Unavailable`, from a replica that lost its quorum while a client had read only part of a response.
+The server sends `Unavailable`, but grpc-go replaces the status of a stream that ends inside a message. etcd's Go client resumes after either code.
+
+**Fix.** At an outage a replica completes the open response first, as it does at a handover. A proxy does so if it holds the remaining bytes (`TestWatchCompletesItsResponseBeforeOutageEndsIt`).
+
+**Cost.** The client learns of the outage after those bytes, which it would otherwise receive again elsewhere.
+
+**What remains.** A revocation ends the stream at once (`TestKnownIssueRevocationEndsWatchWithInternalInsideResponse`). So does a proxy that lacks the bytes, and a compaction of them.
 
 **Rejected,** without an implementation:
 
-- Completing the response first. A proxy without an upstream may lack its bytes, and a process that stops cannot wait for a client that does not read.
 - `RST_STREAM`. grpc-go reports only `REFUSED_STREAM` as `Unavailable`, and HTTP/2 forbids that code for a stream that was processed.
 - Closing the connection. It would fail the client's other calls, and leave the outcome of its writes unknown.

@@ -12,8 +12,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueWatchEndsWithInternalInsideResponse(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWatchCompletesItsResponseBeforeOutageEndsIt(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	endpoint := &c.Replicas[0].Endpoint
@@ -29,6 +28,27 @@ func TestKnownIssueWatchEndsWithInternalInsideResponse(t *testing.T) {
 			_, err = stream.Recv()
 		}
 		if status.Code(err) != codes.Unavailable {
+			t.Errorf("stream %d ended with %v, expected Unavailable", index, err)
+		}
+	}
+}
+
+// A caller that has lost its permission gets no further byte.
+func TestKnownIssueRevocationEndsWatchWithInternalInsideResponse(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	endpoint, admin, ctx := &c.Replicas[0].Endpoint, c.NewClient(), newContext(t)
+	idle := openRawWatch(t, c, endpoint, &pb.WatchCreateRequest{Key: []byte("idle")})
+	stalled := openRawWatch(t, c, endpoint, &pb.WatchCreateRequest{Key: []byte("large")})
+	putKey(t, admin, "large", strings.Repeat("v", 1<<20))
+	waitForMetric(t, c, endpoint, "quorate_watch_events_total", 1)
+	testutil.RequireResult(admin.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(admin.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(admin.AuthEnable(ctx))(t)
+	putKey(t, logInAsRoot(t, c, endpoint), "other", "")
+	for index, stream := range []pb.Watch_WatchClient{idle, stalled} {
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 			t.Errorf("stream %d ended with %v, expected Unavailable", index, err)
 		}
 	}

@@ -137,13 +137,18 @@ func (s *stream) checkAvailability() {
 	if h := s.shard.hub; h.isStopped.Load() {
 		s.finishStream(rpctypes.ErrGRPCStopped)
 	} else if err := h.backend.CheckAvailability(s.transport); err != nil {
-		if outage, isOutage := errors.AsType[OutageError](err); isOutage {
+		outage, isOutage := errors.AsType[OutageError](err)
+		if isOutage {
 			observer, canObserve := s.transport.(rpc.OutageObserver)
 			if err = outage.Cause; canObserve && len(s.watchers) > 0 && !rpc.RequiresLeader(s.transport) && observer.ReportOutage(s.shard.flushQueue, err) {
 				return
 			}
 		}
-		s.finishStream(err)
+		if isOutage || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			s.finishAfterResponse(err)
+		} else {
+			s.finishStream(err)
+		}
 	}
 }
 

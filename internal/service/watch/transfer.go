@@ -29,6 +29,8 @@ type transfer struct {
 	skippedBytes int
 	// page is the page at position, if the shard holds it. That protects it from compaction.
 	page *Page
+	// outageErr is nil, or ends the stream after the current response.
+	outageErr error
 
 	isMeasured, hasSentPrefix, hasSentFragment bool
 	// omitsContenderState is the value of Hub.hasMixedEncodings at the start of the response.
@@ -48,6 +50,22 @@ func (s *stream) getTransfer() *transfer {
 		return nil
 	}
 	return s.backlog.transfer
+}
+
+// finishAfterResponse completes an open response first if that needs no upstream, because grpc-go replaces the status
+// of a stream that ends inside a message by Internal.
+func (s *stream) finishAfterResponse(outageErr error) {
+	t := s.getTransfer()
+	if t == nil || !t.hasSentPrefix {
+		s.finishStream(outageErr)
+		return
+	}
+	holdsRemainder := t.page != nil && len(t.page.Events)-t.skippedBytes >= t.response.byteCount
+	if s.shard.hub.options.ForwardsSubscriptions && !holdsRemainder {
+		s.finishStream(outageErr)
+		return
+	}
+	t.outageErr = outageErr
 }
 
 // advanceTransfer is stream.advanceBacklog during a transfer.
@@ -126,6 +144,8 @@ func (t *transfer) sendPage(page *Page) {
 	switch t.page = nil; {
 	case response.byteCount > 0:
 		t.position, t.skippedBytes = page.Next, t.skippedBytes-len(page.Events)
+	case t.outageErr != nil:
+		s.finishStream(t.outageErr)
 	case response.next.EventIndex > 0:
 		t.read.startTransfer(response.next, eventPrefix{next: response.next}).hasSentFragment = true
 	default:
