@@ -76,6 +76,26 @@ An earlier 12 s through proxies had 4 to 10 cores of steal, and the proxies shar
 The replicas used 3.5 of their 40 cores, and the busiest rack proxy 0.17, both as means of 30 s. So the tail is in a few load machines or their links; which of the two was not found, and nothing was changed.
 Each host fetches the list at least twice, because its first call is sent before the others arrive. A rack proxy merges none, since each host is another user.
 
+## A proxy that is short of CPU time
+
+In `TestKnownIssueHerdOnSaturatedHostLeavesListsUnfinished`, a host proxy with 2% of a core can send 200 lists in about 20 s. It sent twelve at once, and they exceeded their timeout of 1 s together.
+
+**The window of transfers starts at two** (`proxy/transfer_window.go`). It doubles every 20 ms up to a sixteenth of the connections, but only if that timer is punctual. The next list goes upstream once the window is full, or all transfers have started.
+A fixed window of two was rejected: it would make 3,000 remote clients wait for each other's round trips.
+
+| Build | All 200 lists after, s (limit 60) |
+|---|---|
+| With the [upstream call that outlives its client](merged-list-starvation.md) | Never: 122 lists |
+| And the latest deadline first | Never: 83 lists |
+| A fixed window of two, oldest or latest deadline first | 30, 30 |
+| The growing window | 25 to 53 in 12 runs |
+| **And the delay of the next list** | 23 to 41 in 12 runs |
+| The same with two thirds of the quota | 53, 55, 56 |
+
+The test's quota is not scaled to its machine, and one that is twice as slow would probably fail. So it still counts as a known issue.
+
+Where the clients' cores are the bottleneck, nothing changed. Ten hosts of 150 workers on two cores had their last list after 6.5, 6.3 and 6.0 s, against 5.4, 7.8 and 5.5 s with `afa18316`, in alternating runs without steal. No lease was lost.
+
 ## What remains
 
 - The target of 60,000 clients through proxies in 15 s does not fit one machine. etcd's client needs about 9 ms to receive and decode a list, which is 36 cores for 15 s, and 3,000 host proxies take about 40 MiB each.

@@ -38,5 +38,6 @@ A tester (a model) that wrote none of the code showed the first four, and found 
 
 A host still waits if its other rack proxy is frozen, or if it has `--cluster-id`: the running rack could belong to a copy, beside the real cluster.
 No timeout separates the two, because a rack can be frozen for longer while its cluster grants locks to other hosts. Release 0.5 served there because it followed any cluster (`TestKnownIssueStartingHostWaitsForFrozenRackBesideNewOne`).
+The host sees the same in both cases, and `TestStartingHostFollowsRackBesideFrozenOneOnlyIfThatRackHasMoved` requires it to wait. So this is a limit of the design.
 
 **Tests.** Those of `internal/proxy/cluster_memory_test.go`, `TestRestartedProxyLeavesAbandonedRestoreOnlyAsConfigured`, `TestStartingHostFollowsItsLastRackWithoutSavedState`.

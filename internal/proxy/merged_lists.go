@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -80,19 +81,29 @@ func (m *listMerger) mergeWaitingCalls(c *separateCall) {
 	c.listReceivers.Store(&receivers)
 }
 
-// startNextList follows the response to c, or its failure. It waits for no client to read. The calls that are still
+// startNextList follows the response to c, or its failure. The calls that are still
 // merged with c wait again: sent separately, they would multiply the load of an upstream that has refused one.
 func (m *listMerger) startNextList(flushQueue *rpc.FlushQueue, c *separateCall) {
-	key := c.listKey
-	if key == "" {
+	if c.listKey == "" {
 		return
 	}
+	unanswered := c.mergedCalls
+	c.mergedCalls = nil
+	m.startListOfKey(flushQueue, c.takeListKey(), unanswered)
+}
+
+// takeListKey obliges the caller to call startListOfKey.
+func (c *separateCall) takeListKey() string {
+	key := c.listKey
 	c.listKey = ""
 	c.listReceivers.Store(nil)
+	return key
+}
+
+func (m *listMerger) startListOfKey(flushQueue *rpc.FlushQueue, key string, waiting []*separateCall) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	waiting := append(c.mergedCalls, m.waiting[key]...) //nolint:gocritic // It takes over mergedCalls.
-	c.mergedCalls = nil
+	waiting = append(waiting, m.waiting[key]...)
 	if len(waiting) == 0 {
 		delete(m.waiting, key)
 		return
@@ -170,23 +181,30 @@ func (s *streamedResponse) tryShareResponse(response rpc.PartialResponse) (isCom
 		s.failCall(&flushQueue, err)
 		return true
 	}
-	calls := s.takeAllCalls()
-	s.proxy.lists.startNextList(&flushQueue, s.separateCall)
 	flushQueue.Flush()
-	transferMessage(calls, message, response.Timeout)
+	lists, key := &s.proxy.lists, s.takeListKey()
+	transferMessage(s.takeAllCalls(), message, response.Timeout, sync.OnceFunc(func() {
+		lists.startListOfKey(&flushQueue, key, nil)
+		flushQueue.Flush()
+	}))
 	return true
 }
 
 // transferMessage completes calls a few connections at a time, the oldest first. If all shared the link or the clients'
-// cores at once, they would miss their deadlines together.
-func transferMessage(calls []*separateCall, message []byte, timeout time.Duration) {
+// cores at once, they would miss their deadlines together. It calls startNextList at least once: as soon as the window
+// shows spare CPU time, or all transfers have started.
+func transferMessage(calls []*separateCall, message []byte, timeout time.Duration, startNextList func()) {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
+	defer startNextList()
 	groups := groupCallsByConnection(calls)
-	slots := make(chan struct{}, max(len(groups)/transferRoundCount, 2))
+	window := newTransferWindow(len(groups)/transferRoundCount, clock.ReadMonotonic)
 	for _, group := range groups {
-		slots <- struct{}{}
-		transfers.Go(func() { transferToConnection(group, message, timeout, sync.OnceFunc(func() { <-slots })) })
+		if window.hasFullSize() {
+			startNextList()
+		}
+		window.acquireSlot()
+		transfers.Go(func() { transferToConnection(group, message, timeout, sync.OnceFunc(window.releaseSlot)) })
 	}
 }
 
