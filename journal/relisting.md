@@ -8,7 +8,7 @@
 
 **Fix.** After such a compaction, a listing starts a watch, and reads each page at the current revision. It ends when the watch has reached the revision of the last page. A key without an event had one value all the time, and any other gets its last event, so the result is the exact state at the watch's revision. No compaction costs it a page while the watch keeps up. Listings that start again wait for a random delay that doubles from 0.5 s to 4 s.
 
-A cache of several pages whose watch was compacted starts that way at once. With a first attempt at one revision, the 50 caches needed 24 s and 893 MiB.
+A cache of several pages whose watch was compacted starts that way at once. With a first attempt at one revision, the 50 caches needed 24 s and 893 MiB, and without it 18 s and 643 MiB (one run each).
 
 **Rejected.** Backoff alone cannot finish one list that outlasts the history. A watch for every listing would cost each up to a second for the progress notice, and the events of a busy prefix. To repair the old pages with `min_mod_revision` misses deletions.
 
