@@ -130,10 +130,14 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 		}
 		if action.isWrite() && after.GetCreateRevision() > targetRevision {
 			outcomeRevisions, err := findOutcomeRevisions()
+			isOutcome := outcomeRevisions[after.CreateRevision]
+			if err == nil && !isOutcome {
+				isOutcome, err = p.isDeadLetterOfOutsideItem(ctx, after)
+			}
 			if err != nil {
 				return err
 			}
-			if outcomeRevisions[after.CreateRevision] {
+			if isOutcome {
 				action = actionKeepOutcome
 			}
 		}

@@ -60,6 +60,7 @@ func TestUndoCommandDeletesDeadLetterOnlyIfItsItemReturns(t *testing.T) {
 	undo := fmt.Sprintf("undo --yes q/ %d-%d", firstRevision, lastRevision)
 	runCommand(undo, 1, ".*omit-item\tq/items/a\n.*nothing written.*")
 	requireValues(t, client, map[string]string{"q/dead/a": "first", "q/dead/b": "second", "q/items/b": "later", "q/setting": "still wrong"})
+	runCommand(strings.Replace(undo, "q/", "q/dead/", 1), 2, "keep-outcome\tq/dead/a\nkeep-outcome\tq/dead/b\n.*every key is kept.*")
 	runCommand(undo+" --skip-items", 0, "keep-outcome\tq/dead/a\nkeep-outcome\tq/dead/b\n.*wrote 1 keys.*")
 	requireValues(t, client, map[string]string{"q/dead/a": "first", "q/dead/b": "second", "q/items/b": "later"})
 	runCommand(undo+" --submit-items", 0, "delete\tq/dead/a\nkeep-outcome\tq/dead/b\n.*wrote 2 keys.*")
