@@ -66,6 +66,8 @@ type Lock struct {
 	isTransferred atomic.Bool
 	// granted is closed at lockGranted. released is closed after releaseErr is set.
 	granted, released chan struct{}
+	// unusedReleaseEnded is set for a worker whose release is no attempt. It ends once a release has been answered.
+	unusedReleaseEnded context.Context
 	releaseErr        error
 	unlockOnce        sync.Once
 	unlockErr         error

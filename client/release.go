@@ -47,10 +47,16 @@ func (l *Lock) startReleaseLocked() {
 		l.watchTimer.Stop()
 	}
 	l.client.watcher.removeLockLocked(l)
-	go l.runRelease()
+	reportAnswer := func() {}
+	if l.form == formWorker && l.ownSession == nil && (l.period.Load() == nil || l.isUnused.Load()) {
+		l.unusedReleaseEnded, reportAnswer = context.WithCancel(context.Background())
+	}
+	go l.runRelease(reportAnswer)
 }
 
-func (l *Lock) runRelease() {
+// runRelease calls reportAnswer after each answered release, and before it waits for a revocation.
+func (l *Lock) runRelease(reportAnswer func()) {
+	defer reportAnswer()
 	// This waits for a transfer or a completion, and no further one can start. GetLease must not wait for the release,
 	// which lasts as long as an outage.
 	l.transferMutex.Lock()
@@ -61,6 +67,7 @@ func (l *Lock) runRelease() {
 	l.transferMutex.Unlock()
 	// After a transfer without an answer, the key can have either lease.
 	if l.ownSession != nil {
+		reportAnswer()
 		if mayHaveKey && l.isUnused.Load() {
 			// The revocation would count as an attempt. It follows in any case, so an error costs only that.
 			ctx, cancel := context.WithTimeout(l.ownSession.finishedCtx, releaseTimeout/2)
@@ -70,7 +77,7 @@ func (l *Lock) runRelease() {
 		l.releaseErr = l.ownSession.Close()
 	}
 	if mayHaveKey && l.session.Load() != l.ownSession {
-		l.releaseErr = errors.Join(l.releaseErr, l.releaseContender())
+		l.releaseErr = errors.Join(l.releaseErr, l.releaseContender(reportAnswer))
 	}
 	c.mutex.Lock()
 	l.leaveSharedLeaseLocked()
@@ -79,11 +86,11 @@ func (l *Lock) runRelease() {
 }
 
 // releaseContender returns when the key is gone or its lease is no longer renewed, because other locks keep that alive.
-func (l *Lock) releaseContender() error {
+func (l *Lock) releaseContender(reportAnswer func()) error {
 	s := l.sharedSession
 	for s.finishedCtx.Err() == nil {
 		err := l.sendRelease(s.finishedCtx, s)
-		if err == nil {
+		if reportAnswer(); err == nil {
 			return nil
 		}
 		if hasReason(err, coordinationpb.Failure_REASON_LEASE_ENDED) {
@@ -131,6 +138,25 @@ func (l *Lock) findOwnToken(ctx context.Context, s *Session) (int64, error) {
 		}
 	}
 	return first.Token, nil
+}
+
+// waitForUnusedReleases precedes the revocation, which would use an attempt of each item that such a worker has.
+// Both can be pending throughout an outage.
+func (s *Session) waitForUnusedReleases() {
+	var releases []context.Context
+	s.client.mutex.Lock()
+	for l := range s.locks {
+		if l.unusedReleaseEnded != nil && l.sharedSession == s {
+			releases = append(releases, l.unusedReleaseEnded)
+		}
+	}
+	s.client.mutex.Unlock()
+	for _, release := range releases {
+		select {
+		case <-release.Done():
+		case <-s.cluster.ctx.Done():
+		}
+	}
 }
 
 // retireIfUnused keeps new locks off the lease, and reports whether all its locks are being released.

@@ -276,6 +276,7 @@ func (s *Session) releaseKeys(ctx context.Context) error {
 		<-s.releaseCtx.Done()
 	}
 	sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
+	s.waitForUnusedReleases()
 	if err := c.connection.sendRequest(ctx, true, s.sendRevocation); err != nil {
 		return err
 	}

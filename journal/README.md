@@ -421,6 +421,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
 | [queue-item-reservation](queue-item-reservation.md) | Claims doubled a queue's data |
 | [medium-read-burst](medium-read-burst.md) | An idle replica dropped the responses of a burst of medium reads |
+| [outage-uses-attempts](outage-uses-attempts.md) | An outage made a healthy item a dead letter |
 | [json-stream-garbage](json-stream-garbage.md) | Unread JSON streams made several times their size in garbage |
 | [slow-burst-refused](slow-burst-refused.md) | A proxy refused a burst of large puts that arrived slowly |
 | [quota-exemption-bounds](quota-exemption-bounds.md) | Concurrent moves, waiting workers and bursts of claims passed a full quota without bound |

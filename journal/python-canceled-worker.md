@@ -10,6 +10,12 @@
 
 **Rejected.** Deciding at the task's next suspension: another context manager can suspend it inside the timeout, and that item would never reach the dead letters.
 
-**Cost.** After a timeout, the item returns up to 2 s later. A job of `claim_job` still uses its attempt, as one of Go's `Claim` does. On Python 3.10, so does one whose iterator or client closes before the task ends.
+**Cost.** After a timeout, the item returns up to 2 s later. A job of `claim_job` still uses its attempt, as one of Go's `Claim` does.
 
 **Test.** `test_canceled_worker_uses_no_attempt`, `test_timeout_around_job_uses_attempt`.
+
+## Python 3.10
+
+**Found by** another tester (a model) that wrote none of the code. Python 3.10 does not count a task's cancellations, so a job whose iterator or client closed before its task ended still used an attempt.
+
+A close now notes the cancellation that it is handling. If that is the one which left the job's block, the job is unused. `test_canceled_worker_uses_no_attempt` also runs without the count, because CI has no Python 3.10.

@@ -89,11 +89,49 @@ async def test_close_beside_workers_uses_no_attempt(deployment: Deployment, clie
     assert client.get_queue("q").claim_job(TIMEOUT).attempt == 1
 
 
+def test_revocation_follows_release_of_withdrawn_worker(deployment: Deployment, interceptors: Interceptors) -> None:
+    ttl = 2
+    methods: list[str] = []
+    outage_end_time = float("inf")
+
+    def build_interceptor(method: str) -> Callable[[Context, Message, Send], Awaitable[object]]:
+        async def send_after_outage(context: Context, _: Message, send: Send) -> object:
+            while method != "LeaseRevoke" and time.monotonic() < outage_end_time and not context.has_ended():
+                await asyncio.sleep(0.01)
+            methods.append(method)
+            return await send()
+
+        return send_after_outage
+
+    deployment.start_replica()
+    worker = deployment.open_client(ttl)
+    with futures.ThreadPoolExecutor() as executor:
+        claim = executor.submit(worker.get_queue("q").claim_job, TIMEOUT)
+        wait_until(lambda: worker.list_keys("q/"))
+        for method in ("Renew", "Release", "LeaseRevoke"):
+            interceptors[method] = build_interceptor(method)
+        # By then the lease's TTL has passed, and the close has given up its wait for the release.
+        outage_end_time = time.monotonic() + 2 * ttl
+        with contextlib.suppress(quorate.QuorateError):
+            worker.close()
+        assert claim.exception()
+    wait_until(lambda: "Release" in methods)
+    assert "LeaseRevoke" not in methods[: methods.index("Release")]
+
+
+@pytest.mark.parametrize("has_cancel_count", [False, True])
 @pytest.mark.parametrize("closes_client", [False, True])
 @run_async
 async def test_canceled_worker_uses_no_attempt(
-    deployment: Deployment, client: quorate.Client, closes_client: bool
+    deployment: Deployment,
+    client: quorate.Client,
+    monkeypatch: pytest.MonkeyPatch,
+    closes_client: bool,
+    has_cancel_count: bool,
 ) -> None:
+    if not has_cancel_count:
+        # Python 3.10 has none.
+        monkeypatch.setattr(quorate.aio, "get_cancel_count", lambda _: 0)
     is_working = asyncio.Event()
 
     async def run_worker() -> None:
@@ -134,8 +172,7 @@ if sys.version_info >= (3, 11):
 
 
 async def run_under_timeout(work: Awaitable[object], timeout: float) -> None:
-    if sys.version_info < (3, 11):
-        pytest.skip("asyncio.timeout needs Python 3.11")
+    assert sys.version_info >= (3, 11)
     async with asyncio.timeout(timeout):
         await work
 
@@ -160,6 +197,8 @@ TIMEOUT_RUNNERS: dict[str, Callable[[Awaitable[None], float], Awaitable[object]]
 async def test_timeout_around_iteration_uses_attempt_of_hanging_job(
     deployment: Deployment, client: quorate.Client, monkeypatch: pytest.MonkeyPatch, runner: str, is_expired: bool
 ) -> None:
+    if sys.version_info < (3, 11) and runner != "wait_for":
+        pytest.skip("asyncio.timeout needs Python 3.11")
     is_working = asyncio.Event()
 
     async def run_worker() -> None:

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -282,4 +285,53 @@ func TestCloseUsesNoAttempt(t *testing.T) {
 		requireErrorIs(t, <-errs, client.ErrClosed)
 	}
 	f.claimJob("item", 1)
+}
+
+// Both are pending throughout an outage, and the revocation would use an attempt of an item that the worker gets afterwards.
+func TestRevocationFollowsReleaseOfWithdrawnWorker(t *testing.T) {
+	t.Parallel()
+	const ttl = 2 * time.Second
+	f := newLibraryFixture(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()...)
+	var hasOutageStarted, isRevoked atomic.Bool
+	outageCtx, endOutage := context.WithCancel(f.ctx)
+	defer endOutage()
+	endpoint := startRelay(t, f.stock, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+		switch method {
+		case etcdserverpb.Lease_LeaseKeepAlive_FullMethodName:
+			stream = delayedRequestStream{stream, func() {
+				if hasOutageStarted.Load() {
+					<-outageCtx.Done()
+				}
+			}}
+		case coordinationpb.Coordination_Release_FullMethodName:
+			hasOutageStarted.Store(true)
+			<-outageCtx.Done()
+		case etcdserverpb.Lease_LeaseRevoke_FullMethodName:
+			isRevoked.Store(hasOutageStarted.Load())
+		}
+		return forwardCall(stream)
+	})
+	worker := openLibrary(t, client.Config{Endpoints: []string{endpoint}, TTL: ttl})
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	go func() { _, _ = worker.Queue(f.name).Claim(ctx) }()
+	cluster.WaitForKeyCount(t, f.stock, f.name+"/", 1)
+	cancel()
+	testutil.WaitUntil(t, "the release is pending", hasOutageStarted.Load)
+	if time.Sleep(2 * ttl); isRevoked.Load() {
+		t.Fatal("the lease is revoked while the release is pending")
+	}
+	endOutage()
+	testutil.WaitUntil(t, "the lease is revoked", isRevoked.Load)
+}
+
+// delayedRequestStream calls delayRequest after it has received each request.
+type delayedRequestStream struct {
+	grpc.ServerStream
+	delayRequest func()
+}
+
+func (s delayedRequestStream) RecvMsg(message any) error {
+	defer s.delayRequest()
+	return s.ServerStream.RecvMsg(message)
 }

@@ -99,6 +99,8 @@ class Contender(Ownership):
         # Why the release does not prove that the lock lasted until then.
         self._release_error: QuorateError | None = LeaseUnconfirmedError("the lock was not released")
         self._release_answered = Flag()
+        #: It is set once the release of needs_explicit_release has been answered, or is not needed.
+        self.explicit_release_ended = Flag()
         self._has_own_lease = False
         lease.add_contender(self)
         lease.reserved_names.update(reserved_names)
@@ -226,10 +228,12 @@ class Contender(Ownership):
             self._lease.context.cancel(self.context.get_cause() or ClosedError())
         await self.wait_until_work_stops()
         await self._wait_for_command(self.cluster_context)
-        if self._has_own_lease and self.needs_explicit_release() and self._departure is not Departure.APPLIED:
-            # The revocation follows in any case, so an error costs only an attempt.
+        if may_exist and self.needs_explicit_release() and self._departure is not Departure.APPLIED:
+            # The revocation or another release follows an error, which therefore costs only an attempt.
             with contextlib.suppress(QuorateError):
                 await self._send_release()
+                may_exist = self._has_own_lease
+        self.explicit_release_ended.set()
         if self._has_own_lease:
             # One commit deletes the key and all others of the lease, so the next holder sees none of them.
             self._lease.request_release(ClosedError("the lock was released"))

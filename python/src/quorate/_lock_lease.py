@@ -80,6 +80,14 @@ class LockLease(Lease):
         if not self.contenders and not self.is_session and (not self.is_shared or self.context.has_ended()):
             self.request_release(ClosedError("the lease has no locks"))
 
+    async def wait_until_work_stops(self) -> None:
+        """The revocation would use an attempt of each item that a withdrawing worker has, so it follows their releases."""
+        await super().wait_until_work_stops()
+        for contender in list(self.contenders):
+            is_work_stopped = contender.release_context.has_ended() or contender.get_time_until(1) <= 0
+            if is_work_stopped and contender.needs_explicit_release():
+                await self.cluster_context.wait_for_flag(contender.explicit_release_ended)
+
     def _end_contenders(self, cause: QuorateError) -> None:
         for contender in list(self.contenders):
             contender.report_loss(cause)

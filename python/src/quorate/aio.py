@@ -10,6 +10,8 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import sys
+import weakref
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, TypeVar
 
@@ -34,6 +36,14 @@ _CANCELED_JOB_RELEASE_DELAY = 2.0
 
 _Result = TypeVar("_Result")
 _Session = TypeVar("_Session", bound="Session")
+
+# The cancellations that have closed an iterator or a client. Before Python 3.11, nothing else shows that one continues.
+_closing_cancellations: weakref.WeakSet[BaseException] = weakref.WeakSet()
+
+
+def _record_closing_cancellation() -> None:
+    if isinstance(error := sys.exc_info()[1], asyncio.CancelledError):
+        _closing_cancellations.add(error)
 
 
 class Session(BaseSession, AsyncResource):
@@ -242,7 +252,7 @@ class Job(BaseJob, Session):
             await self.close()
 
     def _defer_release(self, task: asyncio.Task[object]) -> None:
-        cancel_count = get_cancel_count(task)
+        cancel_count, cancellation = get_cancel_count(task), sys.exc_info()[1]
 
         def release_job(_: object = None) -> None:
             timer.cancel()
@@ -251,7 +261,9 @@ class Job(BaseJob, Session):
             self._worker.is_iteration_canceled = lambda: is_unused
             self._start_close()
 
-        self._worker.is_iteration_canceled = lambda: task.cancelled() or 0 < cancel_count <= get_cancel_count(task)
+        self._worker.is_iteration_canceled = lambda: (
+            task.cancelled() or 0 < cancel_count <= get_cancel_count(task) or cancellation in _closing_cancellations
+        )
         timer = task.get_loop().call_later(_CANCELED_JOB_RELEASE_DELAY, release_job)
         task.add_done_callback(release_job)
 
@@ -278,6 +290,7 @@ class JobIterator(BaseJobIterator[Job], AsyncResource):
         return job
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
+        _record_closing_cancellation()
         scopes = [scope for scope in list_unfinished_scopes() if scope.ownership is self._iteration.worker]
         await stop_blocks(scopes, caller_id, "the iteration has ended")
 
@@ -302,6 +315,7 @@ class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], AsyncResource):
         return self
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
+        _record_closing_cancellation()
         scopes = [scope for scope in list_unfinished_scopes() if scope.ownership.context.root is self._context]
         for scope in scopes:
             scope.ownership.is_shut_down = True
