@@ -68,9 +68,9 @@ type Lock struct {
 	granted, released chan struct{}
 	// unusedReleaseEnded is set for a worker whose release is no attempt. It ends once a release has been answered.
 	unusedReleaseEnded context.Context
-	releaseErr        error
-	unlockOnce        sync.Once
-	unlockErr         error
+	releaseErr         error
+	unlockOnce         sync.Once
+	unlockErr          error
 	// isRunByWork is set for a worker of Work. isUnused means that the release of its claim is no attempt.
 	isRunByWork bool
 	isUnused    atomic.Bool

@@ -81,7 +81,7 @@ class LockLease(Lease):
             self.request_release(ClosedError("the lease has no locks"))
 
     async def wait_until_work_stops(self) -> None:
-        """The revocation would use an attempt of each item that a withdrawing worker has, so it follows their releases."""
+        """Also wait for the releases of withdrawing workers, because the revocation would use their items' attempts."""
         await super().wait_until_work_stops()
         for contender in list(self.contenders):
             is_work_stopped = contender.release_context.has_ended() or contender.get_time_until(1) <= 0
