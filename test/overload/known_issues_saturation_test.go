@@ -83,11 +83,24 @@ func TestKnownIssueHerdOnSaturatedHostLeavesListsUnfinished(t *testing.T) {
 	}
 }
 
-// See journal/where-the-time-goes.md.
-func TestKnownIssueStarvedRackProxyEndsDirectSessions(t *testing.T) {
+// On a slower machine the same quota approaches the case of the next test. See journal/leases-under-overload.md.
+func TestStarvedRackProxyLosesNoDirectSession(t *testing.T) {
+	const maxWakeupCost = 25 * time.Microsecond
+	if cost := measureWakeupCost(t); cost > maxWakeupCost {
+		t.Skipf("a wakeup costs %v, expected at most %v for the fixed CPU quota", cost, maxWakeupCost)
+	}
+	starveRackProxy(t, 600, 0.02)
+}
+
+// The proxy cannot answer one renewal of each client within the TTL, so some never receive an extension.
+func TestKnownIssueRackProxyWithoutTimeForRenewalsEndsDirectSessions(t *testing.T) {
 	testutil.ExpectFailure(t)
+	starveRackProxy(t, 1200, 0.01)
+}
+
+func starveRackProxy(t *testing.T, clientCount int, quotaCores float64) {
 	skipWithoutRoot(t)
-	const clientCount, ttlSeconds, quotaCores, callRate = 600, 10, 0.02, 1000
+	const ttlSeconds, callRate = 10, 1000
 	c := cluster.Start(t, cluster.Options{UseTLS: true, ReplicaCount: 1, Environment: []string{"GOMAXPROCS=2"}})
 	rackProxy := c.StartProxy()
 	clients := startDirectClients(t, c, clientCount, ttlSeconds, rackProxy.ClientAddress)
