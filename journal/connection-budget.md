@@ -29,7 +29,7 @@ In a profile of a collapsed replica, the pollers and consensus had 21% of the CP
 
 | Client | Locks lost of 1,000 | Latency of a put at the end, ms |
 |---|---|---|
-| Before; also with all spares open beforehand | 1,000; 1,000 | Over 2,000 |
+| Before; also with all spares open beforehand, but see below | 1,000; 1,000 | Over 2,000 |
 | No hedge, search or further connection, as a bound | 0 | 200 to 400 |
 | **O, S, H and B** | **0**, in two runs | 200 to 400 |
 | Without O | 1,000 | |
@@ -39,6 +39,24 @@ In a profile of a collapsed replica, the pollers and consensus had 21% of the CP
 
 So the budget, which was the plan, is not what saves this workload: with O, S and H, few answers become late enough to use it. It bounds the rest.
 Against three servers that refuse every call, a client opened 39 connections in 3 s before, and 6 now.
+
+## With longer leases
+
+These runs also have the [servers' extension of leases](leases-under-overload.md), and the [cheaper queue of handshakes](handshake-collapse.md#waiting-connections). The host's wakeups cost 6 to 11 µs, and no core was withheld. Locks lost of 1,000, per run:
+
+| Cores per replica | `afa18316` | Now |
+|---|---|---|
+| 0.02, from just after the start | 1,000, 1,000 | 0, 0 |
+| 0.015 | | 0, 0, 0 |
+| 0.012 | 1,000, 1,000 | **370, 860** |
+| 0.012 to 0.02, from 11 s after the start | 0, 0, 0 | |
+| 0.08, 0.05 and 0.03, while all clients start at once | 0, 0, 0 | 0, 0, 0 |
+| The time until each of those holds its lock | 24 s, 40 s; 149 had none after 60 s | 22, 29 and 43 s |
+
+The fourth row contradicts the first run with open spares above, in which several runs shared six cores and may have starved their clients. So may three runs of the fifth row's workload without the extension, which lost 542 to 632 locks when they ran together. A fourth lost none.
+
+**The issue stays open.** At 0.012 cores the replicas can serve the renewals, but the first ones take over 1.5 s. Each client then spends the first connection of each budget, probably before it has learned that latency.
+`TestKnownIssueFailoverHandshakesOnSaturatedReplicasEndLocks` passed 12 of 12 runs beside a busy loop, but on this host `afa18316` passed 4 of 4 too. Its quota of 0.03 cores was chosen on a host whose wakeups cost four times as much, and may correspond to the third row.
 
 ## Failed attempts
 
@@ -50,7 +68,14 @@ Against three servers that refuse every call, a client opened 39 connections in 
 
 ## Cost
 
-A client with an open spare leaves a frozen or dead server as before, because that needs no connection. Without one, its first connection is as early as before, and the further ones follow after about 0.5, 1, 2 and 4 s.
+A client with an open spare leaves a frozen or dead server as before, because that needs no connection. The longest gap in the puts of 12 clients, in three runs each (`TestGap`):
+
+| The leader | `afa18316`, ms | Now |
+|---|---|---|
+| Freezes | 228, 243, 208 | 212, 226, 227 |
+| Is killed | 17, 20, 20 | 11, 17, 26 |
+
+Without a spare, its first connection is as early as before, and the further ones follow after about 0.5, 1, 2 and 4 s.
 A renewal then reaches about three further endpoints before its deadline, instead of four in Go and nine in Python. Python's first hedge follows after 10% of the TTL instead of 5%.
 A client whose round trip exceeds 100 ms renews on its main connection until a renewal is late.
 

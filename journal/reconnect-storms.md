@@ -75,6 +75,38 @@ Three alternating runs of a death then found no difference between the builds. W
 | None | 0; 2.3 and 2.9 | 0; 3.4 and 2.6 |
 | 2.2; 1.6 | 413,929; 33 | 552,055; 54 |
 
+## With longer leases
+
+`51bd4a04` has the [extension of leases](leases-under-overload.md) and the [cheaper queue of handshakes](handshake-collapse.md#waiting-connections). The generator does not use the packages, and repeats no renewal.
+600,000 workers on a quiet 32-core machine, alternately. The runs of `51bd4a04` last 35 s, which outlasts an extended lease, and the others 20 s.
+
+| Fault | Build | Steal | Hosts' reconnections | Leases lost | Renewals, p99 / max in s | Normal after |
+|---|---|---|---|---|---|---|
+| A replica dies | `afa18316` | 0.35 | | Unknown | | Stopped 60 s after its setup |
+| | | 0.17 | 6,541 | 0 | 1.1 / 3.5 | 5 s |
+| | | 0.03 | 5,469 | 0 | 1.2 / 3.0 | 4 s |
+| | `51bd4a04` | 0.06 | 405 | 0 | 0.2 / 0.7 | At once |
+| | | 0.05 | 7,514 | 0 | 1.4 / 4.3 | 5 s |
+| | | 0.12 | 6,879 | 0 | 1.0 / 4.0 | 5 s |
+| All restart | `51bd4a04` | 0.11 | 223,537 | 0 | 21.5 / 51.9 | **Not within 32 s** |
+| The same with `--failover-timeout 0` | `51bd4a04` | 0.01 | 59,122 | 0 | 12.1 / 15.0 | 16 s, or 11 s after the first answers |
+
+The deaths show no difference, because the base lost nothing either in the two runs that finished. After a restart no lease is lost, where earlier builds lost 92,000 or more.
+**Recovery still misses its target of 5 s.** The last row shows what prevents it altogether: the generator takes a replica whose probe waits for 2 s for frozen, and moves all its hosts, [again and again](starved-proxy.md#the-loop).
+In the row before it, renewals were still 25 s late at the end, so a longer run may lose leases.
+
+**`TestKnownIssueRestartOfSaturatedReplicasEndsDirectSessions` still fails.** etcd's client gives up before its first handshake has finished, so no answer can help it. In the 12 s after the restart, a replica used nearly all of its 0.03 cores:
+21 to 27% for consensus, 17% for the Go scheduler and its monitor, 14% for reserving its heap at the start, and 14 to 18% for the cryptography of handshakes. One run each:
+
+| Variant | Sessions lost of 600 |
+|---|---|
+| `afa18316` | 411 |
+| With the extension | 479 |
+| And the cheaper queue | 385 |
+| And no idle time after a throttled handshake | 290 |
+
+The idle time was kept, because it [protects consensus](handshake-burst.md), and its removal does not come near the target.
+
 ## Not built
 
 **TLS resumption.** A handshake costs a replica about 0.6 ms: 35% for the key exchange, 34% for the client's certificate, 11% for the signature and 8% for reading the files.

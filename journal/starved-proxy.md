@@ -65,6 +65,17 @@ Short queues and no idle time were also run on replicas, with 600,000 direct wor
 
 The deaths are not comparable, because the dead replica's share of the hosts varies fourfold. Both deaths in the last column have the loop above: the generator moved hosts off living replicas.
 
+## With longer leases
+
+The same two cases with the [extension of leases](leases-under-overload.md), alternately on a busy host that is faster than the one above. Leases lost, and the longest renewal in seconds:
+
+| Build | Death | Pause |
+|---|---|---|
+| `afa18316` | 0, 0, 244; 5.8, 4.4, 7.7 | 0, 1,071, 430; 6.8, 8.8, 8.1 |
+| `51bd4a04` | 0, 0, 0; 6.7, 4.8, 5.0 | 0, 0, 0; 5.8, 9.6, 8.0 |
+
+Renewals are as late as before, and no longer cost the lease. [Repeated renewals](repeated-renewals.md) are now merged too.
+
 ## Not built
 
 - **Merging the repeated renewals of a lease.** A repeat cannot use the answer of one that was sent before it arrived. So it would wait for that answer, and on a slow disk take two commits instead of one.

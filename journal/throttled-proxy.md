@@ -40,3 +40,7 @@ All variants kept the discount and sent no background PINGs. The machine was bus
 
 Runs vary widely, but every variant lost more on average under A and B, even without extra reads. So those are not the only cause. Probably the discount admits calls that cost more than their refusals, which lengthens each round.
 Leases precede goodput, so nothing was kept.
+
+**Later runs,** on a host about four times as fast: `afa18316` served 430 of a capacity of 1,148 calls a second, and a build with [longer leases](leases-under-overload.md) passed the test once. Nothing in it aims at goodput, so the issue stays open.
+A profile again had no dominant function: 35% was system calls, and 28% the writing of responses and refusals.
+With replicas of 0.012 cores instead of a proxy, 300 direct clients at ten times the capacity lost no session in two runs of either build.

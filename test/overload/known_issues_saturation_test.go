@@ -110,7 +110,7 @@ func starveRackProxy(t *testing.T, clientCount int, quotaCores float64) {
 }
 
 // The replicas have the CPU time for the renewals, but not also for the handshakes of the package's spare connections.
-// Those delay the probes, and late probes cause further handshakes. See journal/release-0.5.md.
+// Those delay the probes, and late probes cause further handshakes. See journal/connection-budget.md.
 func TestKnownIssueFailoverHandshakesOnSaturatedReplicasEndLocks(t *testing.T) {
 	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)
