@@ -13,7 +13,7 @@ So the first stall is free, a steady lag is charged, and a stall above 5 s, in w
 A larger constant limit was rejected without a run: it would charge every single stall to leases of 2 s.
 
 **Cost.** A stall that follows a lag is charged up to that lag. A lag no longer slows expiry for workers whose renewals are refused meanwhile; a backlog of renewals [reports overload](leases-under-overload.md) instead, but only from cluster version 6.
-If only a majority of the followers lags, and the leader does not, log time still slows down.
+If only a majority of the followers lags, and the leader does not, log time still slows down. So it does while commits take over half an election timeout, as a tester (a model) that wrote none of the code measured: 47 s for a TTL of 30 s. That is a known issue, and no fix was tried.
 
 **Tests.** sim: `LeaseExpiresOnTimeWhileApplyLags`, `StallAfterLagOfApplyIsChargedOnlyUpToThatLag`.
 

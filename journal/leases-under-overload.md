@@ -71,6 +71,14 @@ An extension needs one answered renewal after the report, so it cannot save a ho
 - `LockBurstUnderUnreadableQuota…` fails on its rate of successful calls, with or without this change.
 - The starved rack proxy passed 10 of 10 runs, five of them beside busy loops, but only 6 of 12 with half its quota. So its test is skipped on slow machines.
 
+## Found in review
+
+By a tester (a model) that wrote none of the code:
+
+- **Two holders after `restore --empty`.** That command and `--skip-end` ask for the holders' longest TTL as the delay, and an extended holder worked for 12 s beside its successor. Both now add the longest extension. Test: e2e `EmptyRestoreWaitsForExtensionOfGivenTTL`.
+- **The fault suite's check was too lenient.** One extension excused every lease of the run. It now allows a lease its own extension, and the deferral only if some extension overlaps its expiry. The generator checks the bound of an extension.
+- **Kept:** the `RemainingTTL` of an export, because an extension can follow the backup; and reports by any holder of a certificate, because a rack proxy has no user. A proxy without one now logs the refusal.
+
 ## Rejected
 
 - **A mark in each lease,** which moves its deadline once. `LeaseTimeToLive`, a break and the next renewal would each have to subtract it, and it would outlast a short overload.

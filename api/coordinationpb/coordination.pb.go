@@ -40,7 +40,7 @@ const (
 	ContenderState_CONTENDER_STATE_UNSPECIFIED ContenderState = 0
 	ContenderState_CONTENDER_STATE_WAITING     ContenderState = 1
 	ContenderState_CONTENDER_STATE_GRANTED     ContenderState = 2
-	// Break has marked the holder. It must stop its work and release the lock, which ends one TTL after the mark at the latest.
+	// Break has marked the holder. It must stop its work and release the lock, which ends one TTL after the mark, or with an earlier extension.
 	ContenderState_CONTENDER_STATE_BROKEN ContenderState = 3
 )
 
@@ -1515,7 +1515,7 @@ func (x *TransferResponse) GetHeader() *ResponseHeader {
 	return nil
 }
 
-// By default the holder gets notice, and the next one starts when it has released the lock, or one TTL later.
+// By default the holder gets notice, and the next one starts when it has released the lock, or one TTL later, or after an extension.
 // A holder that set checks_loss_revision is marked. The lease of any other becomes unrenewable.
 type BreakRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -154,6 +154,9 @@ func newArchiveRestoreCommand() *cobra.Command {
 		if *skipsEnd && (point == archive.RestorePoint{} || options.restoreDelay == nil) {
 			return fmt.Errorf("--skip-end needs --to-time or --to-revision, and the lock holders' longest TTL as --%s", restoreDelayFlag)
 		}
+		if *skipsEnd {
+			options.coverExtension()
+		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
 			source, err := location.openArchive(command.Context())
 			if err != nil {

@@ -32,7 +32,7 @@ func newLockCommand() *cobra.Command {
 			"COMMAND and its descendants get SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n" +
 			"With --suspend they get SIGSTOP at 70% instead, and SIGCONT if the lock is confirmed, else SIGKILL.\n\n" +
 			"With --break and no COMMAND, tell the holder with that fencing token to stop. The next holder starts\n" +
-			"when it has released the lock, or one TTL later. The replica logs it.",
+			"when it has released the lock, or one TTL later (up to three after an overload). The replica logs it.",
 		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock licences --capacity 50 --weight 2 -- ./render.sh\n" +
 			"  quorate lock jobs/nightly --break 412",
 		Args: func(command *cobra.Command, arguments []string) error {

@@ -290,6 +290,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		if *isEmpty && options.restoreDelay == nil {
 			return fmt.Errorf("--empty needs --%s, because no data tells the former lock holders' TTLs: pass the longest one", restoreDelayFlag)
 		}
+		if *isEmpty {
+			options.coverExtension()
+		}
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
 			if *isEmpty {
 				options.record = backup.ReadRestoreRecord(options.target.DataDirectory)

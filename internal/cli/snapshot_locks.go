@@ -80,6 +80,15 @@ func (o *restoreOptions) checkRestoreDelay() error {
 	return nil
 }
 
+// coverExtension adds the longest extension to a --restore-delay for which the operator was asked to pass a TTL.
+// No data tells whether an overload has extended the leases of those holders.
+func (o *restoreOptions) coverExtension() {
+	if o.restoreDelay != nil && *o.restoreDelay > 0 {
+		ttlSeconds := int64((*o.restoreDelay + time.Second - 1) / time.Second)
+		*o.restoreDelay = time.Duration(lease.GetExtendedTTLSeconds(ttlSeconds)) * time.Second
+	}
+}
+
 // chooseLockPolicy does not change machine.
 func (o *restoreOptions) chooseLockPolicy(machine *fsm.Machine) (backup.LockPolicy, error) {
 	if o.keepsLocks {

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/raft"
 	"quorate/internal/testutil"
@@ -31,4 +32,16 @@ func TestKnownIssueClusterWithSparesRecoversLate(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1000000000805, 1)
 	runSeeds(t, 1000500000670, 1)
+}
+
+// Log time stops while the uncommitted entries span half an election timeout, although renewals succeed.
+func TestKnownIssueLeaseExpiresLateWhileCommitsAreSlow(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const roundTripTime = 800 * time.Millisecond
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		s.network.minDelay = roundTripTime / 2
+		lease := s.grantLease(nodes[0], 30)
+		s.requireExpiryWithin(lease, lease.ttl+2*roundTripTime)
+	})
 }

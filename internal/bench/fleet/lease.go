@@ -25,8 +25,12 @@ const (
 	leaseEnded
 )
 
-// maxExpiryDeferral is the bound of docs/leases.md for an overloaded cluster.
-const maxExpiryDeferral = 20 * time.Second
+// These are the bounds of docs/leases.md for an overloaded cluster.
+const (
+	extensionFactor       = 3
+	maxExtendedTTLSeconds = 30
+	maxExpiryDeferral     = 20 * time.Second
+)
 
 // lease is one TTL lease with its keepalive stream. It holds a presence key, whose deletion shows when it ended.
 type lease struct {
@@ -107,6 +111,9 @@ func (l *lease) putPresenceKey() {
 func (l *lease) extendExpiry(sendTime time.Duration, grantedSeconds int64) {
 	l.grantedSeconds = cmp.Or(l.grantedSeconds, grantedSeconds)
 	extension := time.Duration(max(grantedSeconds-l.grantedSeconds, 0)) * time.Second
+	if grantedSeconds > max(l.grantedSeconds, min(extensionFactor*l.grantedSeconds, maxExtendedTTLSeconds)) {
+		l.shard.ReportViolation(report.LateExpiry, "lease %x with the TTL %d s was extended to %d s", l.id, l.grantedSeconds, grantedSeconds)
+	}
 	if extension > 0 {
 		l.shard.extensionTime = l.shard.Now
 	}

@@ -29,6 +29,7 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 	m.store.AdvanceRevision(revision)
 	m.retainContenders(movedContenders)
 	m.markLargeLeases()
+	m.overloadEnd.Store(0)
 	m.GetSessions().RemoveAll()
 	m.lockCalls = lockcall.NewTable()
 	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))

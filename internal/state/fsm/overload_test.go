@@ -123,3 +123,12 @@ func TestWorkerWithDeferredExpiryGetsNoJob(t *testing.T) {
 	m.renewLease(2)
 	requireEqual(t, "the attempt of the live worker", m.claimItem("q", 2).Job.GetAttempt(), 1)
 }
+
+func TestRestoredClusterKeepsExtensionsButNoOverload(t *testing.T) {
+	m := newNewestLockMachine(t)
+	m.advanceUnderOverload(0)
+	m.renewLease(1)
+	m.PrepareNewCluster(10_000, make([]byte, 32))
+	requireEqual(t, "the TTL of the extended lease", m.renewLease(1).TtlSeconds, 30)
+	requireEqual(t, "the TTL of another lease", m.renewLease(2).TtlSeconds, lockTestTTLSeconds)
+}

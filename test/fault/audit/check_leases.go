@@ -10,7 +10,8 @@ import (
 const (
 	// expiryTolerance is how much available time may pass between a lease's deadline and its expiry.
 	expiryTolerance = 2 * time.Second
-	// These bounds of docs/leases.md apply only to a history in which a renewal was extended.
+	// These are the bounds of docs/leases.md under overload.
+	maxExtendedTTL    = 30 * time.Second
 	extensionFactor   = 3
 	maxExpiryDeferral = 20 * time.Second
 	// maxAvailableGap bounds both the latency and the spacing of writes that show that the cluster is available.
@@ -77,7 +78,6 @@ func measureAvailableTime(writes []*Operation, startTime time.Duration, endRevis
 // a lease, so only time in which writes committed counts. A slow machine therefore cannot fail the check.
 func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 	writes := listAvailabilityWrites(history)
-	hasOverload := slices.ContainsFunc(history.Leases, func(lease Lease) bool { return lease.ExtendedUntil != 0 })
 	for _, lease := range history.Leases {
 		if lease.HasUnknownRenewal || changes[lease.Key] == nil {
 			continue
@@ -92,13 +92,25 @@ func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 			// The copy that a proxy left on a cut-off replica can commit at any time before the lease expires.
 			maxLifetime += lease.TTL
 		}
-		if hasOverload {
-			maxLifetime = extensionFactor*maxLifetime + maxExpiryDeferral
-		}
+		maxLifetime += lease.computeOverloadAllowance(history, changes)
 		if availableTime > maxLifetime+expiryTolerance {
 			report("lease %+v existed until revision %d, for %v of available time after its last renewal", lease, endRevision, availableTime)
 		}
 	}
+}
+
+// computeOverloadAllowance returns the extension of the lease's own last renewal, up to its bound, plus the deferral
+// if some lease was extended between the deadline and the end of this one.
+func (l *Lease) computeOverloadAllowance(history *History, changes keyChanges) time.Duration {
+	promisedTTL := max(min(l.ExtendedUntil-l.RenewalStart, extensionFactor*l.TTL, maxExtendedTTL), l.TTL)
+	endTime, _ := l.findEndTime(changes)
+	showsOverload := func(other Lease) bool {
+		return other.ExtendedUntil > l.RenewalStart+promisedTTL && other.FirstExtensionTime < endTime
+	}
+	if slices.ContainsFunc(history.Leases, showsOverload) {
+		return promisedTTL - l.TTL + maxExpiryDeferral
+	}
+	return promisedTTL - l.TTL
 }
 
 // checkLiveLeases checks that workers that kept renewing, and could reach a live replica, lost no lease.

@@ -138,7 +138,8 @@ type Lease struct {
 	// RenewalStart and RenewalEnd delimit the last acknowledged renewal, or the grant.
 	RenewalStart, RenewalEnd time.Duration
 	// ExtendedUntil is the latest end that a renewal has promised beyond TTL, because of overload, or 0.
-	ExtendedUntil time.Duration
+	// FirstExtensionTime is when the first such renewal was sent.
+	ExtendedUntil, FirstExtensionTime time.Duration
 	// HasUnknownRenewal is true if a renewal may have taken effect after RenewalEnd.
 	HasUnknownRenewal bool
 	// IsProxied is true if the renewals went through a proxy, which repeats them at a failover.

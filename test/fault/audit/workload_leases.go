@@ -118,6 +118,9 @@ func (o *leaseOwner) renewOnStream(ctx context.Context, target endpoint) error {
 				lease.RenewalStart, lease.RenewalEnd = operation.Start, o.recorder.ReadClock()
 				if promised := time.Duration(response.TTL) * time.Second; promised > lease.TTL {
 					lease.ExtendedUntil = max(lease.ExtendedUntil, operation.Start+promised)
+					if lease.FirstExtensionTime == 0 {
+						lease.FirstExtensionTime = operation.Start
+					}
 				}
 			}
 		})
