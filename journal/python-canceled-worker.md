@@ -18,4 +18,4 @@
 
 **Found by** another tester (a model) that wrote none of the code. Python 3.10 does not count a task's cancellations, so a job whose iterator or client closed before its task ended still used an attempt.
 
-A close now notes the cancellation that it is handling. If that is the one which left the job's block, the job is unused. `test_canceled_worker_uses_no_attempt` also runs without the count, because CI has no Python 3.10.
+A close now notes the cancellation that it is handling. If that is the one which left the job's block, the job is unused. An iterator that is only dropped leaves the decision to the end of the task: its finalizer had raced with that, and lost in 11 of 56 loaded runs. `test_canceled_worker_uses_no_attempt` also runs without the count, because CI has no Python 3.10.

@@ -32,6 +32,8 @@ class Worker(Holder):
         self.rejection: RequestError | None = None
         #: Any thread may set it. At the release, it tells whether the task that iterates the jobs is being canceled.
         self.is_iteration_canceled: Callable[[], bool] = lambda: False
+        #: Whether its block was canceled, and the end of its task or a timer will release it.
+        self.is_release_deferred = False
         self.successor: Worker | None = None
         self._request = request
 

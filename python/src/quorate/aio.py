@@ -264,6 +264,7 @@ class Job(BaseJob, Session):
         self._worker.is_iteration_canceled = lambda: (
             task.cancelled() or 0 < cancel_count <= get_cancel_count(task) or cancellation in _closing_cancellations
         )
+        self._worker.is_release_deferred = True
         timer = task.get_loop().call_later(_CANCELED_JOB_RELEASE_DELAY, release_job)
         task.add_done_callback(release_job)
 

@@ -117,6 +117,13 @@ class _Iteration:
         #: The worker of the last job.
         self.worker: Worker | None = None
 
+    def release_after_collection(self) -> None:
+        """A deferred release decides by itself, because the task that drops the iterator may be about to end."""
+        if self.worker and self.worker.is_release_deferred and not self.worker.is_iteration_canceled():
+            self.worker.claims_next = False
+            self.worker = self.worker.successor
+        self.release_workers()
+
     def release_workers(self) -> list[Worker]:
         cause = ClosedError("the iteration has ended")
         self.context.cancel(cause)
@@ -140,7 +147,7 @@ class BaseJobIterator(Resource, Generic[_Job]):
         self._runtime = work_queue._runtime
         self._queue = work_queue
         self._iteration = _Iteration()
-        weakref.finalize(self, self._runtime.call_soon_if_running, self._iteration.release_workers)
+        weakref.finalize(self, self._runtime.call_soon_if_running, self._iteration.release_after_collection)
 
     def _prepare_next_job(self) -> Call[_Job]:
         return Call(self._queue._client._context, self._claim_next_job, _return_unused_job)
