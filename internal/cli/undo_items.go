@@ -7,14 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -129,38 +125,6 @@ func (p *undoPlan) findOutcomeRevisions(ctx context.Context, targetRevision, las
 		}
 		return err
 	})
-}
-
-// deadLetterPattern matches a key with the default prefix. Its groups are the name, the ID and any suffix of a repeated ID.
-var deadLetterPattern = regexp.MustCompile(`(?s)^(.+?)/dead/(.+?)(\.\d+)?$`)
-
-// isDeadLetterOfOutsideItem reports whether created has taken over the value of an item that is not under the prefix.
-func (p *undoPlan) isDeadLetterOfOutsideItem(ctx context.Context, created *mvccpb.KeyValue) (bool, error) {
-	match := deadLetterPattern.FindSubmatch(created.Key)
-	if match == nil {
-		return false, nil
-	}
-	ctx, cancel := p.newRequestContext(ctx)
-	defer cancel()
-	reader := clientv3.NewKVFromKVClient(itemMarkReader{pb.NewKVClient(p.store.GetConnection())}, nil)
-	for _, id := range slices.CompactFunc([][]byte{match[2], slices.Concat(match[2], match[3])}, bytes.Equal) {
-		itemKey := string(workqueue.AppendItemKey(nil, match[1], id))
-		if strings.HasPrefix(itemKey, p.prefix) {
-			continue
-		}
-		response, err := reader.Get(ctx, itemKey, clientv3.WithRev(created.CreateRevision-1))
-		if errors.Is(err, rpctypes.ErrPermissionDenied) {
-			// The user may have only this prefix, in which the key may be data.
-			continue
-		} else if err != nil {
-			return false, err
-		}
-		if len(response.Kvs) > 0 && bytes.Equal(response.Kvs[0].Value, created.Value) {
-			kind, err := p.classifyKey(ctx, response.Kvs[0])
-			return kind != kindData, err
-		}
-	}
-	return false, nil
 }
 
 // buildOmissionError explains the omitted keys among counts, or returns nil if there is none.

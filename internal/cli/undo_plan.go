@@ -121,6 +121,20 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 	findOutcomeRevisions := sync.OnceValues(func() (map[int64]bool, error) {
 		return p.findOutcomeRevisions(ctx, targetRevision, lastRevision)
 	})
+	fetchItemDeletions := sync.OnceValues(func() (itemDeletions, error) {
+		return p.fetchItemDeletions(ctx, targetRevision, lastRevision)
+	})
+	isOutcome := func(created *mvccpb.KeyValue) (bool, error) {
+		outcomeRevisions, err := findOutcomeRevisions()
+		if err != nil || outcomeRevisions[created.CreateRevision] {
+			return true, err
+		}
+		deletions, err := fetchItemDeletions()
+		if err != nil {
+			return false, err
+		}
+		return p.isDeadLetterOfUnseenItem(ctx, created, deletions, targetRevision)
+	}
 	// Flush returns the error of any earlier write.
 	steps := bufio.NewWriter(p.file)
 	err := p.compareRevisions(ctx, targetRevision, lastRevision, func(before, after *mvccpb.KeyValue) error {
@@ -129,15 +143,9 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 			return err
 		}
 		if action.isWrite() && after.GetCreateRevision() > targetRevision {
-			outcomeRevisions, err := findOutcomeRevisions()
-			isOutcome := outcomeRevisions[after.CreateRevision]
-			if err == nil && !isOutcome {
-				isOutcome, err = p.isDeadLetterOfOutsideItem(ctx, after)
-			}
-			if err != nil {
+			if isKept, err := isOutcome(after); err != nil {
 				return err
-			}
-			if isOutcome {
+			} else if isKept {
 				action = actionKeepOutcome
 			}
 		}

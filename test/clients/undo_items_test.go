@@ -66,3 +66,23 @@ func TestUndoCommandDeletesDeadLetterOnlyIfItsItemReturns(t *testing.T) {
 	runCommand(undo+" --submit-items", 0, "delete\tq/dead/a\nkeep-outcome\tq/dead/b\n.*wrote 2 keys.*")
 	requireValues(t, client, map[string]string{"q/items/a": "first", "q/dead/b": "second", "q/items/b": "later"})
 }
+
+func TestUndoCommandKeepsDeadLettersOfItemsThatItDoesNotSee(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, flags := c.NewClient(), c.BuildClientFlags(c.GetEndpoints()...)
+	runCommand := func(arguments string, expectedCode int, pattern string, program ...string) {
+		t.Helper()
+		expectExit(t, startCommand(t, c, slices.Concat(strings.Fields(arguments), flags, program)...), expectedCode, pattern)
+	}
+	runCommand("queue submit q --max-attempts 1 --dead-letter-prefix failed/q- --id a first", 0, ".*")
+	firstRevision := commitOperations(t, client, clientv3.OpPut("q/setting", "wrong"), clientv3.OpPut("failed/setting", "wrong"))
+	runCommand("queue submit q --max-attempts 1 --id b second", 0, ".*")
+	runCommand("queue work q --jobs 2", 1, ".*", "--", "false")
+	lastRevision := commitOperations(t, client, clientv3.OpPut("other", ""))
+
+	undo := fmt.Sprintf(" %d-%d --yes --skip-items", firstRevision, lastRevision)
+	runCommand("undo failed/"+undo, 0, "keep-outcome\tfailed/q-a\ndelete\tfailed/setting\n.*")
+	runCommand("undo q/"+undo, 0, "keep-outcome\tq/dead/b\n.*")
+	requireValues(t, client, map[string]string{"failed/q-a": "first", "q/dead/b": "second", "other": ""})
+}
