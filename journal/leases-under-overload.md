@@ -69,7 +69,7 @@ An extension needs one answered renewal after the report, so it cannot save a ho
 - `RestartOfSaturatedReplicas…` still ends 169 to 452 of 600 sessions, and 494 before. The handshakes take 18 s, and etcd's client gives up after 10.
 - `BurstFarAboveReplicaCapacity…` ends fewer sessions, but still some, probably those whose first renewal is behind their own calls.
 - `LockBurstUnderUnreadableQuota…` fails on its rate of successful calls, with or without this change.
-- The starved rack proxy passed 10 of 10 runs, five of them beside busy loops, but only 6 of 12 with half its quota. So its test is skipped on slow machines.
+- The starved rack proxy passed 10 of 10 runs, five of them beside busy loops, but only 6 of 12 with half its quota. It also passed 3 of 3 with both steps turned off. So its test stays an expected failure.
 
 ## Found in review
 
@@ -92,4 +92,4 @@ After an export with `--keep-locks`, an etcd without lease checkpoints keeps usi
 
 The generator's `late_expiry` and the fault suite's check allow for the deferral only if they have seen an extended renewal, and both now hold the cluster to each extension. A TTL of 30 s or more shows no extension, so the generator can report a deferral of such leases as late.
 
-**Tests.** lockmodel: the scenarios "under overload". sim: `SeedsWithOverload`, `DeadWorkerExpiresUnderEndlessOverloadAndRestarts`. fsm: `overload_test.go`. backup: `extension_test.go`. clients: `lease_extension_test.go`. Python: `test_extension.py`. overload: `StarvedRackProxyLosesNoDirectSession`.
+**Tests.** lockmodel: the scenarios "under overload". sim: `SeedsWithOverload`, `DeadWorkerExpiresUnderEndlessOverloadAndRestarts`. fsm: `overload_test.go`. backup: `extension_test.go`. clients: `lease_extension_test.go`. Python: `test_extension.py`.

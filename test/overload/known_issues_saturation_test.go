@@ -83,12 +83,9 @@ func TestKnownIssueHerdOnSaturatedHostLeavesListsUnfinished(t *testing.T) {
 	}
 }
 
-// On a slower machine the same quota approaches the case of the next test. See journal/leases-under-overload.md.
-func TestStarvedRackProxyLosesNoDirectSession(t *testing.T) {
-	const maxWakeupCost = 25 * time.Microsecond
-	if cost := measureWakeupCost(t); cost > maxWakeupCost {
-		t.Skipf("a wakeup costs %v, expected at most %v for the fixed CPU quota", cost, maxWakeupCost)
-	}
+// It passes on a fast machine. On a slower one, the same quota approaches the case of the next test. See journal/leases-under-overload.md.
+func TestKnownIssueStarvedRackProxyEndsDirectSessions(t *testing.T) {
+	testutil.ExpectFailure(t)
 	starveRackProxy(t, 600, 0.02)
 }
 
