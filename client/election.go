@@ -50,7 +50,6 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 	}
 	defer c.proclaimSlots.Release(1)
 	ctx = s.cluster.bindContext(ctx)
-	sinceRevision := s.cluster.highestRevision.Load()
 	send := func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Proclaim(ctx, &coordinationpb.ProclaimRequest{
 			Key: []byte(l.Key), Lease: s.leaseID, Epoch: epoch, Token: l.Token, Value: []byte(value),
@@ -63,22 +62,30 @@ func (l *Lock) sendProclamation(ctx context.Context, s *Session, value string) e
 	hasValue := func(stored *mvccpb.KeyValue) bool {
 		return stored.CreateRevision == l.Token && string(stored.Value) == value
 	}
-	call := &largeCall{}
+	return l.sendUnlessApplied(ctx, s, &largeCall{}, l.Key, send, hasValue)
+}
+
+// sendUnlessApplied repeats an unanswered command only if isApplied matches no version of key since the first attempt.
+// ctx must be bound to the cluster of s.
+func (l *Lock) sendUnlessApplied(
+	ctx context.Context, s *Session, call *largeCall, key string, send commandFunc, isApplied func(*mvccpb.KeyValue) bool,
+) error {
+	sinceRevision := max(s.cluster.highestRevision.Load(), l.fenceRevision.Load())
 	for delay := time.Duration(0); ; delay = repeatDelay {
 		unansweredErr := s.sendInEpoch(ctx, call, send)
 		if !errors.Is(unansweredErr, ErrOutcomeUnknown) || !isTransient(unansweredErr) {
 			return unansweredErr
 		}
 		sleepUnlessDone(ctx, delay)
-		isApplied := false
+		isFound := false
 		err := s.raiseEpoch(ctx)
 		if err == nil {
-			isApplied, err = c.findVersion(ctx, []byte(l.Key), sinceRevision, hasValue)
+			isFound, err = l.client.findVersion(ctx, []byte(key), sinceRevision, isApplied)
 		}
 		if err != nil {
 			return newOutcomeError(cmp.Or(ctx.Err(), unansweredErr), err)
 		}
-		if isApplied {
+		if isFound {
 			return nil
 		}
 	}

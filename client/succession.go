@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/api/coordinationpb"
@@ -32,7 +33,7 @@ func (l *Lock) Transfer(ctx context.Context, successor clientv3.LeaseID) error {
 	if !isHeld {
 		return context.Cause(l.ctx)
 	}
-	_, err := l.sendTransfer(ctx, l.session.Load(), int64(successor))
+	err := l.transferOnce(ctx, l.session.Load(), int64(successor))
 	if !errors.Is(err, ErrOutcomeUnknown) && hasReason(err, coordinationpb.Failure_REASON_CONTENDER_LOST) {
 		return fmt.Errorf("%q: %w", l.Key, errContenderLost)
 	}
@@ -43,6 +44,22 @@ func (l *Lock) Transfer(ctx context.Context, successor clientv3.LeaseID) error {
 	defer c.mutex.Unlock()
 	l.isKeyGone = true
 	return nil
+}
+
+// transferOnce resolves an unanswered attempt by the key's history, because the successor can transfer the key back.
+func (l *Lock) transferOnce(ctx context.Context, s *Session, successorID int64) error {
+	ctx = s.cluster.bindContext(ctx)
+	hasSuccessor := func(stored *mvccpb.KeyValue) bool {
+		return stored.CreateRevision == l.id.token && stored.Lease == successorID
+	}
+	err := l.sendUnlessApplied(ctx, s, nil, l.id.key, l.buildTransfer(s, successorID, new(int64)), hasSuccessor)
+	if errors.Is(err, ErrOutcomeUnknown) {
+		// The lease of s can have ended since the transfer.
+		if _, isFound := l.findGrantOnLease(ctx, successorID); isFound {
+			return nil
+		}
+	}
+	return err
 }
 
 // AdoptLock waits until a holder has transferred its lock to the session's lease. The session then belongs to that

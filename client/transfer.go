@@ -91,21 +91,33 @@ func (l *Lock) moveToLease(own *Session) error {
 }
 
 // sendTransfer returns a revision at which the key was intact and had the lease newLeaseID instead of that of s.
+// Only this client may have newLeaseID, because the command is repeated after an unknown outcome.
 func (l *Lock) sendTransfer(ctx context.Context, s *Session, newLeaseID int64) (revision int64, err error) {
-	err = s.sendCommand(ctx, nil, func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
-		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
-			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: l.id.token, NewLease: newLeaseID,
-		})
-		revision = response.GetHeader().GetRevision()
-		return err
-	})
+	err = s.sendCommand(ctx, nil, l.buildTransfer(s, newLeaseID, &revision))
 	if !errors.Is(err, ErrOutcomeUnknown) {
 		return revision, err
 	}
 	// A repetition fails if the unanswered attempt has moved the key.
-	contender, revision, _ := l.client.findContender(s.cluster.bindContext(ctx), newLeaseID, l.id.key)
-	if contender.GetToken() == l.id.token && contender.State == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED {
+	if revision, isFound := l.findGrantOnLease(s.cluster.bindContext(ctx), newLeaseID); isFound {
 		return revision, nil
 	}
 	return 0, err
+}
+
+// buildTransfer returns the command that moves the key from s to newLeaseID. It stores its response's revision.
+func (l *Lock) buildTransfer(s *Session, newLeaseID int64, revision *int64) commandFunc {
+	return func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
+		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
+			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: l.id.token, NewLease: newLeaseID,
+		})
+		*revision = response.GetHeader().GetRevision()
+		return err
+	}
+}
+
+// findGrantOnLease reports whether the key is intact and has leaseID, with the revision of the read.
+func (l *Lock) findGrantOnLease(ctx context.Context, leaseID int64) (revision int64, isFound bool) {
+	contender, revision, _ := l.client.findContender(ctx, leaseID, l.id.key)
+	isGranted := contender.GetState() == coordinationpb.ContenderState_CONTENDER_STATE_GRANTED
+	return revision, contender.GetToken() == l.id.token && isGranted
 }

@@ -1,11 +1,14 @@
 """A holder gives its lock to a successor."""
 
+import threading
 from concurrent import futures
 
 import pytest
-from conftest import TIMEOUT, Interceptors, OpenClient, break_lock, lose_next_call, start_acquisition, wait_until
+from conftest import TIMEOUT, Interceptors, OpenClient, Send, break_lock, lose_next_call, start_acquisition, wait_until
+from google.protobuf.message import Message
 
 import quorate
+from quorate._context import Context
 
 
 @pytest.mark.parametrize("lost_part", ["nothing", "request", "response"])
@@ -87,3 +90,38 @@ def test_closed_adopted_job_returns_to_queue(client: quorate.Client) -> None:
         client.acquire_lock("jobs/a").transfer_to_lease(session.lease_id)
         with pytest.raises(ValueError, match="adopt_lock"):
             client.get_queue("jobs/a").adopt_job(session, TIMEOUT)
+
+
+@pytest.mark.parametrize("is_job", [False, True])
+def test_unanswered_transfer_is_not_repeated_after_return(
+    client: quorate.Client, open_client: OpenClient, interceptors: Interceptors, is_job: bool
+) -> None:
+    has_returned = threading.Event()
+
+    async def lose_response(context: Context, _: Message, send: Send) -> object:
+        del interceptors["Transfer"]
+        await send()
+        while not has_returned.is_set():
+            await context.sleep_unless_ended(0.01)
+        raise quorate.RequestError("UNAVAILABLE", "the connection was reset")
+
+    def adopt_holder(owner: quorate.Client, session: quorate.Session) -> quorate.Lock | quorate.Job:
+        if is_job:
+            return owner.get_queue("jobs/a").adopt_job(session, TIMEOUT)
+        return owner.adopt_lock("jobs/a", session, TIMEOUT)
+
+    if is_job:
+        client.get_queue("jobs/a").submit_items("scene")
+    with open_client() as successor, client.open_session() as first, successor.open_session() as second:
+        with client.get_queue("jobs/a").claim_job() if is_job else client.acquire_lock("jobs/a") as original:
+            original.transfer_to_lease(first.lease_id)
+        with adopt_holder(client, first) as former:
+            interceptors["Transfer"] = lose_response
+            transfer = futures.ThreadPoolExecutor(1).submit(former.transfer_to_lease, second.lease_id)
+            adopt_holder(successor, second).transfer_to_lease(first.lease_id)
+            has_returned.set()
+            transfer.result()
+        stored = client.get_key(former.key)
+        assert stored
+        assert stored.lease_id == first.lease_id
+        assert adopt_holder(client, first).tenure > former.tenure

@@ -165,3 +165,20 @@ func TestTransferReportsItsDeadline(t *testing.T) {
 	defer cancel()
 	requireErrorIs(t, lock.Transfer(ctx, successor), context.DeadlineExceeded)
 }
+
+func TestUnansweredTransferIsNotRepeatedAfterReturn(t *testing.T) {
+	t.Parallel()
+	f, calls := newInterruptingFixture(t, coordinationpb.Coordination_Transfer_FullMethodName)
+	lock := f.acquireLock("job")
+	first, second := int64(f.getStoredLease(lock)), grantLease(t, f.stock)
+	waitForTransfer := startCall(func() (any, error) { return nil, lock.Transfer(f.ctx, clientv3.LeaseID(second)) })
+	call := <-calls
+	testutil.RequireNoError(t, call.forwardCall())
+	request := &coordinationpb.TransferRequest{Key: []byte(lock.Key), Token: lock.Token, Lease: second, NewLease: first}
+	testutil.RequireResult(coordinationpb.NewCoordinationClient(f.stock.ActiveConnection()).Transfer(f.ctx, request))(t)
+	call.failCall()
+	testutil.RequireResult(waitForTransfer())(t)
+	if keys := testutil.RequireResult(f.stock.TimeToLive(f.ctx, clientv3.LeaseID(second), clientv3.WithAttachedKeys()))(t).Keys; len(keys) > 0 {
+		t.Fatalf("the successor's lease has the keys %q after it has passed the lock on, expected none", keys)
+	}
+}

@@ -142,6 +142,10 @@ class Holder(Contender):
             self.fence_revision = revision
         return None
 
+    def _get_known_revision(self) -> int:
+        """Return a revision within this tenure that precedes any command that is sent from now on."""
+        return max(self.connection.selector.current.cluster.highest_revision, self.fence_revision)
+
     async def _send_proclamation(
         self, context: Context, lease: LockLease, request: coordination.ProclaimRequest
     ) -> int:
@@ -149,7 +153,7 @@ class Holder(Contender):
 
         An unanswered command is repeated only if the key's history lacks it, or it could replace a later value.
         """
-        since_revision = max(self.connection.selector.current.cluster.highest_revision, self.fence_revision)
+        since_revision = self._get_known_revision()
 
         def has_value(stored: pb.KeyValue) -> bool:
             return stored.create_revision == request.token and stored.value == request.value
@@ -287,13 +291,14 @@ class Holder(Contender):
         """Apply request once. If its response was lost, return the lease's new contender for name, or an empty one."""
         # A large command on a narrow network would be canceled for ever, so only the first attempt can be.
         ends_at_failover = True
+        since_revision = self._get_known_revision()
         while True:
             try:
                 return await self._lease.send_command(
                     context, request, response_type, is_repeatable=False, ends_at_failover=ends_at_failover
                 )
             except OutcomeUnknownError as error:
-                if (stored := await self._resolve_final_command(context, request, error)) is not None:
+                if (stored := await self._resolve_final_command(context, request, since_revision, error)) is not None:
                     return stored
                 ends_at_failover = False
             except RequestError as error:
@@ -306,12 +311,15 @@ class Holder(Contender):
         self,
         context: Context,
         request: coordination.CompleteRequest | coordination.TransferRequest,
+        since_revision: int,
         unknown_outcome: OutcomeUnknownError,
     ) -> coordination.Contender | None:
         """Return None if the command was not applied, and can no longer be. Raise if the cluster cannot tell."""
         with contextlib.suppress(QuorateError):
             stored, revision = await self._find_contender(context)
             if stored.token == self.token:
+                if await self._has_returned(context, request, since_revision):
+                    return coordination.Contender()
                 self.record_state(stored.state, revision)
                 return None
             # A worker that was lost is not created again.
@@ -321,6 +329,21 @@ class Holder(Contender):
                     return None
                 return stored if is_replaced else coordination.Contender()
         raise unknown_outcome from None
+
+    async def _has_returned(
+        self,
+        context: Context,
+        request: coordination.CompleteRequest | coordination.TransferRequest,
+        since_revision: int,
+    ) -> bool:
+        """Return whether the key has had the new lease of a transfer after since_revision, and was transferred back."""
+        if not isinstance(request, coordination.TransferRequest):
+            return False
+
+        def has_new_lease(stored: pb.KeyValue) -> bool:
+            return stored.create_revision == request.token and stored.lease_id == request.new_lease
+
+        return await find_version(self.connection, context, request.key, since_revision, has_new_lease)
 
     async def _shows_effect(
         self, context: Context, request: coordination.CompleteRequest | coordination.TransferRequest, revision: int
