@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/api/coordinationpb"
+	"quorate/internal/kv"
 )
 
 var errOtherOperations = errors.New("the revision that has deleted the claim lacks the operations of the completion")
@@ -41,8 +43,9 @@ func (p completionProof) isApplied(ctx context.Context, currentRevision int64) (
 	if err != nil || itemBefore.ModRevision != p.request.ItemRevision || itemAfter.CreateRevision != 0 {
 		return false, err
 	}
-	for _, operation := range p.request.Operations {
-		if err := p.checkOperation(ctx, operation, revision); err != nil {
+	operations := omitDeletedPuts(p.request.Operations)
+	for _, operation := range operations {
+		if err := p.checkOperation(ctx, operation, countPutsInRange(operations, operation), revision); err != nil {
 			return false, err
 		}
 	}
@@ -77,8 +80,37 @@ func (p completionProof) readVersion(ctx context.Context, key []byte, revision i
 	return response.Kvs[0], nil
 }
 
-// checkOperation accepts an operation whose keys the user may only write.
-func (p completionProof) checkOperation(ctx context.Context, operation *coordinationpb.Operation, revision int64) error {
+// omitDeletedPuts returns operations without the puts that a later one deletes. As in etcd, only a deletion without an
+// upper bound may overlap a put.
+func omitDeletedPuts(operations []*coordinationpb.Operation) (remaining []*coordinationpb.Operation) {
+	for _, operation := range operations {
+		remaining = slices.DeleteFunc(remaining, func(earlier *coordinationpb.Operation) bool {
+			return isPutInRange(earlier, operation)
+		})
+		remaining = append(remaining, operation)
+	}
+	return remaining
+}
+
+func countPutsInRange(operations []*coordinationpb.Operation, deletion *coordinationpb.Operation) (putCount int64) {
+	for _, operation := range operations {
+		if isPutInRange(operation, deletion) {
+			putCount++
+		}
+	}
+	return putCount
+}
+
+// isPutInRange reports whether operation is a put, and other is a deletion that includes its key.
+func isPutInRange(operation, other *coordinationpb.Operation) bool {
+	put, deletion := operation.GetRequestPut(), other.GetRequestDeleteRange()
+	return put != nil && deletion != nil && kv.IsKeyInRange(put.Key, deletion.Key, deletion.RangeEnd)
+}
+
+// checkOperation accepts an operation whose keys the user may only write. A deletion must leave putCount keys.
+func (p completionProof) checkOperation(
+	ctx context.Context, operation *coordinationpb.Operation, putCount, revision int64,
+) error {
 	put := operation.GetRequestPut()
 	read := &etcdserverpb.RangeRequest{Key: put.GetKey(), Revision: revision}
 	if deletion := operation.GetRequestDeleteRange(); deletion != nil {
@@ -90,7 +122,7 @@ func (p completionProof) checkOperation(ctx context.Context, operation *coordina
 	switch {
 	case errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied):
 		return nil
-	case err != nil || put == nil && response.Count == 0:
+	case err != nil || put == nil && response.Count == putCount:
 		return err
 	case len(response.Kvs) == 1 && response.Kvs[0].ModRevision == revision && bytes.Equal(response.Kvs[0].Value, put.Value):
 		return nil

@@ -153,6 +153,23 @@ func TestCompletionSucceedsOnlyWithItsWrites(t *testing.T) {
 			f.requireValue("key", "first")
 		})
 	}
+	// As in etcd, only a deletion without an upper bound may overlap a put.
+	t.Run("WithPutsInDeletedRange", func(t *testing.T) {
+		f := f.forSubtest(t)
+		f.submitItems(client.Item{ID: "item"})
+		job := f.claimJob("item", 1)
+		calls := interruptCall(method)
+		waitForCompletion := startCall(func() (any, error) {
+			return nil, job.Complete(f.ctx, clientv3.OpPut("~/deleted", "result"),
+				clientv3.OpDelete("~", clientv3.WithFromKey()), clientv3.OpPut("~/kept", "result"))
+		})
+		call := <-calls
+		testutil.RequireNoError(t, call.forwardCall())
+		call.failCall()
+		testutil.RequireResult(waitForCompletion())(t)
+		f.requireValue("~/deleted", "")
+		f.requireValue("~/kept", "result")
+	})
 	t.Run("BesideOtherClaimOfLease", func(t *testing.T) {
 		f := f.forSubtest(t)
 		f.submitItems(client.Item{ID: "older"}, client.Item{ID: "adopted"})
