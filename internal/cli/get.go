@@ -3,10 +3,12 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -74,6 +76,9 @@ func (o *getOptions) runGet(command *cobra.Command, store *client.Client) (err e
 			fmt.Fprintf(output, "%s\n", keyValue.Value)
 		}
 	})
+	if err != nil && keyCount > 0 {
+		err = o.explainIncompleteList(err, keyCount)
+	}
 	if err == nil && o.isJSON {
 		err = printJSON(output, result)
 	}
@@ -81,6 +86,15 @@ func (o *getOptions) runGet(command *cobra.Command, store *client.Client) (err e
 		return reportFailure(command, exitConditionFailed, "key %q does not exist", o.query.key)
 	}
 	return err
+}
+
+// explainIncompleteList describes err, the failure of a page that follows keyCount keys.
+func (o *getOptions) explainIncompleteList(err error, keyCount int) error {
+	if o.query.revision == 0 && errors.Is(err, rpctypes.ErrCompacted) {
+		err = errors.New("its revision has left the history\n" +
+			"  read the output faster, list a narrower prefix, or raise the replicas' --history-size")
+	}
+	return fmt.Errorf("the list is incomplete: it ended after %d keys: %w", keyCount, err)
 }
 
 // setKeyCompletion makes the shell complete command's first argument with stored keys.

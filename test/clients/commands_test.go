@@ -6,10 +6,13 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -290,4 +293,28 @@ func TestElectCommand(t *testing.T) {
 	observer.WaitForLog("second")
 	observer.SendSignal(syscall.SIGINT)
 	expectExit(t, observer, 0, "2\tfirst\n3\tsecond")
+}
+
+func TestGetReportsIncompleteListAfterCompaction(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	ctx, client := testutil.NewContext(t), c.NewClient()
+	for index := range 9 {
+		testutil.RequireResult(client.Put(ctx, "k/"+strconv.Itoa(index), ""))(t)
+	}
+	var rangeCount atomic.Int64
+	endpoint := startRelay(t, client, func(method string, stream grpc.ServerStream, forwardCall forwardFunc) error {
+		if method == etcdserverpb.KV_Range_FullMethodName && rangeCount.Add(1) == 2 {
+			response, err := client.Put(ctx, "other", "")
+			if err == nil {
+				_, err = client.Compact(ctx, response.Header.Revision)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return forwardCall(stream)
+	})
+	process := startCommand(t, c, "get", "--prefix", "k/", "--keys-only", "--endpoints", endpoint)
+	expectExit(t, process, 1, `(k/\d\n){8}quorate: the list is incomplete: it ended after 8 keys.*\n.*--history.*`)
 }
