@@ -479,14 +479,19 @@ This directory records why Quorate is built as it is. Figures are those of the c
 |---|---|
 | [asyncio-absorbed-cancellation](asyncio-absorbed-cancellation.md) | An asyncio block worked on after an absorbed cancellation |
 | [asyncio-child-tasks](asyncio-child-tasks.md) | An asyncio block's child task worked on without its lock |
+| [asyncio-executor-steps](asyncio-executor-steps.md) | An asyncio block released its lock while its step ran in a thread |
+| [asyncio-guard-during-close](asyncio-guard-during-close.md) | `guard_work` started new blocks while a close was stopping the others |
+| [asyncio-transfer-beside-sibling](asyncio-transfer-beside-sibling.md) | The siblings of a transferring task worked on beside the successor |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [command-with-epoch](command-with-epoch.md) | A timed-out completion overwrote a later write |
+| [completion-overlapping-writes](completion-overlapping-writes.md) | A lost completion with a put in its deleted range stayed unknown |
 | [denied-result](denied-result.md) | An item whose result is denied stops every worker: a reverted fix |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
 | [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
 | [false-completion](false-completion.md) | A completion reported success without its writes |
+| [incomplete-list](incomplete-list.md) | `get --prefix` did not say that its list was incomplete |
 | [get-stream-retry](get-stream-retry.md) | Go's GetStream had no failover and no new login |
 | [go-context-under-mutex](go-context-under-mutex.md) | The Go client deadlocked under a lock's context |
 | [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
@@ -527,6 +532,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [recheck-after-replaced-guard](recheck-after-replaced-guard.md) | The Go package waited 20 s for a free lock |
 | [refused-lease-ends-lock](refused-lease-ends-lock.md) | A refused lease ended a healthy Go lock |
 | [rejected-completion](rejected-completion.md) | Rejected completions moved a whole queue to the dead letters |
+| [repeated-transfer](repeated-transfer.md) | A transfer was executed twice |
 | [repeated-proclaim](repeated-proclaim.md) | Go's Proclaim was executed twice |
 | [revoked-list-reset](revoked-list-reset.md) | A list that lost its permission ended with `Internal` |
 | [second-client-context](second-client-context.md) | A second Go client failed under the first one's lock |

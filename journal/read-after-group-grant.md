@@ -21,3 +21,5 @@
 The simulator's seeds also stopped catching the mutation "dependent read accepts the answer of release 0.4". `TestDependentReadIsRetriedIfUpstreamLacksDependencies` now does.
 
 **Tests.** `TestRangeFollowsGroupGrantOfEarlierPut`, `TestOnlyRangeThatHidesOrListsContendersFollowsPutOfOtherName`.
+
+**A false lead.** A leased put that gives a try-lock a guard's value grants nothing: `isDelayedByTryLock` reads only the lease. On a real replica, six such puts with three leases left the waiting group unchanged, and a put without a lease granted it.

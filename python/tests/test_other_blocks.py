@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 
 import pytest
 from conftest import TIMEOUT, Deployment, break_lock, run_async
@@ -95,6 +96,82 @@ async def test_transfer_first_stops_block_that_does_not_wait_for_it(
             await transfer
     assert was_held_at_exit == [True]
     assert client.adopt_lock("job", session, timeout=TIMEOUT).token == lock.token
+
+
+@pytest.mark.parametrize("runner", ["gather", "group", "group with running body"])
+@run_async
+async def test_transfer_first_stops_sibling_of_its_task(
+    deployment: Deployment, client: quorate.Client, runner: str
+) -> None:
+    session = client.open_session()
+    was_held_at_exit: list[bool] = []
+
+    async def run_work() -> None:
+        try:
+            await asyncio.sleep(10)
+        finally:
+            stored = client.get_key(lock.key)
+            was_held_at_exit.append(stored is not None and stored.lease_id != session.lease_id)
+
+    async def run_tasks() -> None:
+        if sys.version_info >= (3, 11) and runner != "gather":
+            async with asyncio.TaskGroup() as group:
+                group.create_task(run_work())
+                group.create_task(lock.transfer_to_lease(session.lease_id))
+                if runner != "group":
+                    await asyncio.sleep(TIMEOUT)
+        else:
+            await asyncio.gather(run_work(), lock.transfer_to_lease(session.lease_id))
+
+    async with deployment.create_async_client() as tasks:
+        with pytest.raises(quorate.ClosedError):
+            async with await tasks.acquire_lock("job") as lock:
+                await run_tasks()
+    assert was_held_at_exit == [True]
+    assert [stored.lease_id for stored in client.list_keys("job/")] == [session.lease_id]
+
+
+@pytest.mark.parametrize("end", ["lock", "session", "client", "transfer", "rejected transfer"])
+@run_async
+async def test_no_guard_starts_while_others_are_stopped(
+    deployment: Deployment, client: quorate.Client, end: str
+) -> None:
+    successor = client.open_session()
+    is_working, is_stopping, may_exit = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def run_guard() -> None:
+        with contextlib.suppress(quorate.ClosedError):
+            async with lock.guard_work():
+                try:
+                    is_working.set()
+                    await asyncio.sleep(TIMEOUT)
+                finally:
+                    is_stopping.set()
+                    await may_exit.wait()
+
+    async def can_start_guard() -> bool:
+        with contextlib.suppress(quorate.ClosedError):
+            async with lock.guard_work():
+                return True
+        return False
+
+    async with deployment.create_async_client() as tasks:
+        session = await tasks.open_session()
+        client.acquire_lock("job").transfer_to_lease(await session.get_lease_id())
+        lock = await tasks.adopt_lock("job", session)
+        guard = asyncio.create_task(run_guard())
+        await is_working.wait()
+        if end == "rejected transfer":
+            successor.close()
+        resources: dict[str, quorate.aio.Session | quorate.aio.Client] = {"session": session, "client": tasks}
+        closure = asyncio.create_task(
+            lock.transfer_to_lease(successor.lease_id) if "transfer" in end else resources.get(end, lock).close()
+        )
+        await is_stopping.wait()
+        assert not await can_start_guard()
+        may_exit.set()
+        await asyncio.gather(guard, closure, return_exceptions=end == "rejected transfer")
+        assert await can_start_guard() == (end == "rejected transfer")
 
 
 @run_async

@@ -7,9 +7,10 @@ import contextlib
 import functools
 import sys
 from collections.abc import Callable
+from concurrent import futures
 from typing import Any
 
-from ._child_tasks import find_awaited_tasks, find_group_tasks, find_waiters, has_canceled_tasks
+from ._child_tasks import Child, find_awaited_tasks, find_group_tasks, find_waiters, has_canceled_tasks
 from ._context import read_clock
 from ._ownership import Block, Ownership
 from ._runtime import create_future
@@ -53,6 +54,7 @@ class CancelScope(Block):
 
     Any code can absorb a cancellation, as asyncio.wait_for does before Python 3.12, so it is repeated until the exit.
     The tasks that the block awaits get the repetitions too, because gather, wait_for and TaskGroup forward only one.
+    No cancellation stops a step in an executor, so the exit waits for it while no other process can own the session.
     """
 
     def __init__(self, ownership: Ownership, handles_suspension: bool) -> None:
@@ -73,8 +75,11 @@ class CancelScope(Block):
         self._cancel_count = 0
         self._round_count = 0
         self._children: set[asyncio.Task[Any]] = set()
+        self._executor_steps: set[futures.Future[Any]] = set()
+        #: The read_clock time after which the exit no longer waits for _executor_steps.
+        self._executor_deadline = 0.0
         #: The TaskGroups of the task at the first cancellation. That reaches only those inside the block.
-        self._tasks_by_group: dict[object, set[asyncio.Task[Any]]] = {}
+        self._tasks_by_group: dict[object, set[Child]] = {}
         self._children_ended: asyncio.Future[Any] | None = None
         self._exit_listeners: list[Callable[[None], object]] = []
         ownership.blocks.append(self)
@@ -89,6 +94,10 @@ class CancelScope(Block):
         """Return the guard, of any session, at which the task waits."""
         return next((other for other in active_scopes.copy() if other.task is self.task and not other.is_working), None)
 
+    def has_other_work(self, waiting_ids: set[int]) -> bool:
+        """Return whether the block awaits a task or an executor's step besides the tasks with waiting_ids."""
+        return any(id(child) not in waiting_ids and not child.done() for child in find_awaited_tasks([self.task]))
+
     def start_deferred_checks(self) -> None:
         """Let them run at the task's next wait."""
         while self.deferred_checks:
@@ -99,14 +108,30 @@ class CancelScope(Block):
         if self.is_working and not self._cause and self in active_scopes:
             self._cause = cause
             if cleanup_time is None:
-                cleanup_time = min(self.ownership.get_exclusive_time() * 2 / 3, _MAX_CLEANUP_TIME)
+                exclusive_time = self.ownership.get_exclusive_time()
+                cleanup_time = min(exclusive_time * 2 / 3, _MAX_CLEANUP_TIME)
+            else:
+                exclusive_time = cleanup_time + _CLOSE_REPETITION_TIME
+            self._executor_deadline = read_clock() + exclusive_time
             self.repetition_time = read_clock() + cleanup_time
             self._tasks_by_group = find_group_tasks(self.task)
             self._cancel_task(max(cleanup_time, _MIN_CLEANUP_TIME))
 
+    def get_cleanup_end_time(self) -> float:
+        """Return the read_clock time until which the canceled block may have work without absorbing a cancellation."""
+        has_step = not all(step.done() for step in self._executor_steps.copy())
+        return max(self.repetition_time, self._executor_deadline if has_step else 0)
+
+    def _adopt_children(self, children: set[Child]) -> None:
+        for child in children:
+            if isinstance(child, futures.Future):
+                self._executor_steps.add(child)
+            else:
+                self._children.add(child)
+
     def _adopt_group_tasks(self) -> None:
         for group in list(filter(has_canceled_tasks, self._tasks_by_group)):
-            self._children |= self._tasks_by_group.pop(group)
+            self._adopt_children(self._tasks_by_group.pop(group))
 
     def _cancel_task(self, delay: float) -> None:
         is_active = self in active_scopes and not self.task.done()
@@ -114,7 +139,7 @@ class CancelScope(Block):
         self._children = {child for child in self._children if not child.done()}
         if not is_active and not self._children:
             return
-        self._children |= find_awaited_tasks([self.task, *self._children] if is_active else self._children)
+        self._adopt_children(find_awaited_tasks([self.task, *self._children] if is_active else self._children))
         # The first cancellation reaches the children through their parents.
         for child in self._children if self._round_count else ():
             child.cancel()
@@ -125,12 +150,20 @@ class CancelScope(Block):
         self.task.get_loop().call_later(delay, self._cancel_task, next_delay)
 
     async def exit_with_children(self, error_type: type[BaseException] | None) -> None:
-        """Call _exit_block, and wait for the canceled tasks that have outlasted the block."""
+        """Call _exit_block, and wait for the canceled tasks and executor steps that have outlasted the block."""
         try:
             self._exit_block(error_type)
         finally:
             if self._children_ended and error_type is not GeneratorExit:
                 await self._children_ended
+
+    async def _wait_for_children(self) -> None:
+        """A child's cleanup can await a further step, so the steps come last."""
+        await asyncio.gather(*self._children, return_exceptions=True)
+        for step in self._executor_steps.copy():
+            ended, report_end = create_future()
+            step.add_done_callback(report_end)
+            await asyncio.wait([ended], timeout=max(self._executor_deadline - read_clock(), 0))
 
     def _report_exit(self, _: object = None) -> None:
         _exiting_scopes.discard(self)
@@ -145,8 +178,9 @@ class CancelScope(Block):
         self.start_deferred_checks()
         self._adopt_group_tasks()
         self._tasks_by_group.clear()
-        if children := [child for child in self._children if not child.done()]:
-            self._children_ended = asyncio.gather(*children, return_exceptions=True)
+        self._children = {child for child in self._children if not child.done()}
+        if self._children or not all(step.done() for step in self._executor_steps):
+            self._children_ended = self.task.get_loop().create_task(self._wait_for_children())
             self._children_ended.add_done_callback(self._report_exit)
         else:
             self._report_exit()
@@ -184,4 +218,4 @@ async def stop_blocks(scopes: list[CancelScope], caller_id: int, message: str) -
         waiting_ids = list_waiting_task_ids() if exits else set()
         for scope in exits:
             if scope.owner_id not in waiting_ids:
-                cleanup_end_time = max(cleanup_end_time, scope.repetition_time)
+                cleanup_end_time = max(cleanup_end_time, scope.get_cleanup_end_time())

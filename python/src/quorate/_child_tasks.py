@@ -6,7 +6,11 @@ import asyncio
 import functools
 import inspect
 from collections.abc import Callable, Iterable
+from concurrent import futures
 from typing import Any
+
+#: A task, or a step in an executor. A cancellation does not stop a step that has started.
+Child = asyncio.Task[Any] | futures.Future[Any]
 
 _release_waiter = getattr(asyncio.tasks, "_release_waiter", None)
 # It lasts for one iteration of a loop, in which thousands of blocks can be canceled.
@@ -25,6 +29,15 @@ def _get_group_parent(done_callback: Callable[..., object]) -> object:
     return getattr(getattr(done_callback, "__self__", None), "_parent_task", None)
 
 
+def _get_wrapped_future(done_callback: Callable[..., object]) -> object:
+    """Return the future of an executor to which done_callback forwards a cancellation, or None."""
+    if not inspect.isfunction(done_callback) or done_callback.__module__ != asyncio.futures.__name__:
+        return None
+    cells = zip(done_callback.__code__.co_freevars, done_callback.__closure__ or (), strict=True)
+    sources = (cell.cell_contents for name, cell in cells if name == "source")
+    return next((source for source in sources if isinstance(source, futures.Future)), None)
+
+
 def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
     """Return the tasks of the running loop by the futures that their end notifies, and by their TaskGroup's parent."""
     loop = asyncio.get_running_loop()
@@ -38,16 +51,16 @@ def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
     return _indexes_by_loop[loop]
 
 
-def find_awaited_tasks(parents: Iterable[asyncio.Task[Any]]) -> set[asyncio.Task[Any]]:
-    """Return the tasks that parents await at any depth: directly, or through gather, wait_for or a TaskGroup's exit.
+def find_awaited_tasks(parents: Iterable[Child]) -> set[Child]:
+    """Return the children that parents await at any depth: directly, or through gather, wait_for or a TaskGroup's exit.
 
     asyncio forwards at least one cancellation to each of them. That excludes the tasks of shield and wait.
     """
     return _find_tasks([getattr(parent, "_fut_waiter", None) for parent in parents])
 
 
-def _find_tasks(pending: list[object]) -> set[asyncio.Task[Any]]:
-    """Return the tasks among the futures of pending, and those that they await or have in a TaskGroup."""
+def _find_tasks(pending: list[object]) -> set[Child]:
+    """Return the children among the futures of pending, and those that they await or have in a TaskGroup."""
     children_by_future = _index_children()
     visited: set[object] = {None}
     while pending:
@@ -56,12 +69,13 @@ def _find_tasks(pending: list[object]) -> set[asyncio.Task[Any]]:
             pending.append(getattr(future, "_fut_waiter", None))
             pending += getattr(future, "_children", ())
             pending += children_by_future.get(future, ())
-    return {future for future in visited if isinstance(future, asyncio.Task)}
+            pending += [_get_wrapped_future(callback) for callback, _ in getattr(future, "_callbacks", None) or ()]
+    return {future for future in visited if isinstance(future, asyncio.Task | futures.Future)}
 
 
-def find_group_tasks(parent: asyncio.Task[Any]) -> dict[object, set[asyncio.Task[Any]]]:
+def find_group_tasks(parent: asyncio.Task[Any]) -> dict[object, set[Child]]:
     """Return the tasks of each TaskGroup that parent has entered, with those that they await."""
-    tasks_by_group: dict[object, set[asyncio.Task[Any]]] = {}
+    tasks_by_group: dict[object, set[Child]] = {}
     for child in _index_children().get(parent, ()):
         for callback, _ in getattr(child, "_callbacks", None) or ():
             if _get_group_parent(callback) is parent:

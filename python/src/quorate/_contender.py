@@ -138,6 +138,9 @@ class Contender(Ownership):
     def ends_with(self, other: Ownership) -> bool:
         return other in (self, self._lease)
 
+    def is_closing(self) -> bool:
+        return super().is_closing() or self._lease.is_closing()
+
     def get_intact_revision(self) -> int:
         """Return a revision at which all keys were on the lease and not broken."""
         has_one_key = len(self.fences) <= 1 and not self.has_separate_holder

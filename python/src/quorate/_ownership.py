@@ -64,6 +64,8 @@ class Ownership(abc.ABC):
         self.is_finished = False
         #: Whether the work is interrupted because its program stops. Any thread may set it.
         self.is_shut_down = False
+        #: The number of closes and transfers that have stopped its asyncio blocks, or are stopping them.
+        self.closure_count = 0
         self.context.add_callback(self._run_stop_callbacks)
 
     def get_time_until(self, ttl_fraction: float) -> float:
@@ -80,6 +82,10 @@ class Ownership(abc.ABC):
 
     def ends_with(self, other: Ownership) -> bool:
         return other is self
+
+    def is_closing(self) -> bool:
+        """Return whether a block that starts now would be missed by a close or a transfer."""
+        return self.closure_count > 0
 
     def needs_explicit_release(self) -> bool:
         """Return whether the revocation of its lease would count an attempt that no work has used."""

@@ -129,7 +129,7 @@ class _PendingCall(Generic[_Result]):
         report_cleanup(None)
 
 
-def create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
+def create_future() -> tuple[asyncio.Future[None], Callable[[object], None]]:
     """Return a future of the running loop, and a function with which any thread can resolve it."""
     loop = asyncio.get_running_loop()
     future: asyncio.Future[None] = loop.create_future()
@@ -138,7 +138,7 @@ def create_future() -> tuple[asyncio.Future[None], Callable[[None], None]]:
         if not future.done():
             future.set_result(None)
 
-    def resolve_future(_: None) -> None:
+    def resolve_future(_: object) -> None:
         # If the loop is closed, the destruction of the waiting coroutine abandons its call.
         with contextlib.suppress(RuntimeError):
             loop.call_soon_threadsafe(set_result)

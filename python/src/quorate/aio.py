@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 from ._arguments import convert_timeout
 from ._cancel_scope import CancelScope, get_cancel_count, list_unfinished_scopes, list_waiting_task_ids, stop_blocks
 from ._child_tasks import find_timeouts
-from ._context import limit_timeout
+from ._context import Context, limit_timeout
 from ._interface import AsyncInterface, AsyncResource, Call, get_task_id
 from ._runtime import create_future
 from .cache import BaseCache
@@ -39,6 +39,10 @@ _Session = TypeVar("_Session", bound="Session")
 
 # The cancellations that have closed an iterator or a client. Before Python 3.11, nothing else shows that one continues.
 _closing_cancellations: weakref.WeakSet[BaseException] = weakref.WeakSet()
+# The contexts of the clients whose close has stopped their blocks, or is stopping them.
+_closing_client_contexts: weakref.WeakSet[Context] = weakref.WeakSet()
+# An event loop has only weak references to its tasks.
+_shielded_transfers: set[asyncio.Task[Any]] = set()
 
 
 def _record_closing_cancellation() -> None:
@@ -60,10 +64,15 @@ class Session(BaseSession, AsyncResource):
         CancelScope(self._ownership, handles_suspension=False)
         self._monitor_deadline()
         # The event loop may have been blocked since the grant.
-        if cause := self._ownership.get_stop_cause():
+        if cause := self._ownership.get_stop_cause() or self._get_closure():
             await self.__aexit__(type(cause))
             raise cause
         return self
+
+    def _get_closure(self) -> ClosedError | None:
+        """Return the error of a block that starts after a close or a transfer has listed the blocks to stop."""
+        is_closing = self._ownership.is_closing() or self._ownership.context.root in _closing_client_contexts
+        return ClosedError("closed or transferred by another task") if is_closing else None
 
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object
@@ -111,8 +120,8 @@ class Session(BaseSession, AsyncResource):
             self._monitor_deadline()
             while not self.is_valid():
                 await self.wait_until_resumed()
-            if scope.closure:
-                raise scope.closure
+            if closure := scope.closure or self._get_closure():
+                raise closure
             scope.is_working = True
             scope.start_deferred_checks()
             yield
@@ -143,6 +152,17 @@ class Session(BaseSession, AsyncResource):
         is_alone = all(scope.owner_id == get_task_id() for scope in scopes)
         waiting_ids = {get_task_id()} if is_alone else list_waiting_task_ids()
         finished = [scope for scope in scopes if scope.owner_id in waiting_ids]
+        if call.departure == "transfer" and not is_alone:
+            finished = [scope for scope in finished if not scope.has_other_work(waiting_ids)]
+            if len(finished) < len(scopes):
+                # The stop of a block can cancel the current task too, which must not turn the transfer into a release.
+                transfer = asyncio.create_task(self._stop_blocks_and_depart(call, finished))
+                _shielded_transfers.add(transfer)
+                transfer.add_done_callback(_shielded_transfers.discard)
+                return await asyncio.shield(transfer)
+        return await self._stop_blocks_and_depart(call, finished)
+
+    async def _stop_blocks_and_depart(self, call: Call[_Result], finished: list[CancelScope]) -> _Result:
         for scope in finished:
             scope.is_finished = True
         try:
@@ -153,6 +173,8 @@ class Session(BaseSession, AsyncResource):
         finally:
             for scope in finished:
                 scope.is_finished = self._ownership.has_departed()
+            if call.departure == "transfer" and not self._ownership.has_departed():
+                self._ownership.closure_count -= 1
             if self._transfer_ended and not self._transfer_ended.done():
                 self._transfer_ended.set_result(None)
 
@@ -160,6 +182,7 @@ class Session(BaseSession, AsyncResource):
         return [block for block in self._ownership.blocks.copy() if isinstance(block, CancelScope)]
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
+        self._ownership.closure_count += 1
         scopes = [scope for scope in list_unfinished_scopes() if scope.ownership.ends_with(self._ownership)]
         await stop_blocks(scopes, caller_id, "closed by another task")
 
@@ -292,6 +315,8 @@ class JobIterator(BaseJobIterator[Job], AsyncResource):
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
         _record_closing_cancellation()
+        if worker := self._iteration.worker:
+            worker.closure_count += 1
         scopes = [scope for scope in list_unfinished_scopes() if scope.ownership is self._iteration.worker]
         await stop_blocks(scopes, caller_id, "the iteration has ended")
 
@@ -317,6 +342,7 @@ class Client(BaseClient[Session, Lock, Cache, Watch, WorkQueue], AsyncResource):
 
     async def _stop_other_blocks(self, caller_id: int) -> None:
         _record_closing_cancellation()
+        _closing_client_contexts.add(self._context)
         scopes = [scope for scope in list_unfinished_scopes() if scope.ownership.context.root is self._context]
         for scope in scopes:
             scope.ownership.is_shut_down = True

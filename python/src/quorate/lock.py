@@ -67,7 +67,8 @@ class BaseHolder(BaseSession):
         """Pass it and its token to the session with lease_id, for adopt_lock or adopt_job. Stop the work first.
 
         That closes this object. So does OutcomeUnknownError, after which it is transferred or released.
-        With asyncio, it first stops the blocks that do not wait for the caller, as close does.
+        With asyncio, it first stops the blocks that do not wait for the caller alone, as close does. Those end
+        even if the transfer fails. A cancellation of the caller does not prevent a transfer that stops a block.
         """
         # A thread does not know which blocks wait for it.
         is_finished = isinstance(self, Session)

@@ -1,0 +1,13 @@
+# The siblings of a transferring task worked on beside the successor
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**How it showed.** After a transfer in `gather` or a `TaskGroup`, the block's other tasks ran on for 14 s without an exception.
+
+**Cause.** [Every block that waited for the transferring task](python-transfer-beside-blocks.md) was exempt from the stop, even if it waited for other work too.
+
+**Fix.** A block is exempt only if it awaits nothing else. Its stop also cancels the transferring task, so a transfer that stops a block runs in a shielded task of its own. A transfer from a `TaskGroup` with a running body is therefore no longer turned into a release.
+
+**Cost.** Such a block raises `ClosedError`, and does not see the transfer's own error. As everywhere, the tasks of `asyncio.wait` and `shield` need their own `guard_work`.
+
+**Test.** `test_transfer_first_stops_sibling_of_its_task`.
