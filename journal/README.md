@@ -280,10 +280,11 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [barrier-open-put](barrier-open-put.md) | Waiters missed a barrier that a put had opened |
 | [barrier-reset](barrier-reset.md) | A late arrival opened a barrier early after a reset |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
-| [canceled-lock-call](canceled-lock-call.md) | A `Lock` call whose cancellation crossed its success kept the lock |
+| [canceled-lock-call](canceled-lock-call.md) | A `Lock` call whose cancellation crossed its success keeps the lock (open) |
 | [commands-sent-twice](commands-sent-twice.md) | Which commands can be sent twice |
 | [completion-proof](completion-proof.md) | A successor's completion was taken for a lost one |
 | [completion-revision](completion-revision.md) | Complete returned the revision of the next claim |
+| [confirmed-lock-deleted](confirmed-lock-deleted.md) | A restart deleted a lock that `Wait` or `Leader` had confirmed |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
 | [data-key-as-duplicate](data-key-as-duplicate.md) | Submit took deleted data for a duplicate |
 | [dead-idle-workers](dead-idle-workers.md) | Dead idle workers used up an item's attempts |
@@ -297,7 +298,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
 | [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
 | [lock-at-watch-limit](lock-at-watch-limit.md) | At the limit of watches, a holder missed its loss and a waiter blocked a free lock |
-| [lock-call-of-killed-process](lock-call-of-killed-process.md) | A failed `Lock` call kept a lock that was granted while its server was down |
+| [lock-call-of-killed-process](lock-call-of-killed-process.md) | A failed `Lock` call keeps a lock that was granted while its server was down (open) |
 | [lock-calls-at-shutdown](lock-calls-at-shutdown.md) | A rolling restart failed `Lock` calls at once |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-erased-election-value](lock-erased-election-value.md) | `Lock` erased the election value of its lease |

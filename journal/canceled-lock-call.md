@@ -1,12 +1,14 @@
 # A `Lock` call whose cancellation crossed its success kept the lock
 
+**Open.** The fix below was [undone](confirmed-lock-deleted.md), because it gave a lock two holders.
+
 **Found by** the lock benchmark, and measured by a tester (a model) that wrote none of the code.
 
 **How it showed.** 2,000 `Lock` calls were canceled while their grants arrived. 398 to 734 of about 1,480 failed calls kept their locks until their leases ended.
 
 **Cause.** The server forgot a call with its response, and ignored the `RST_STREAM` that arrived afterwards.
 
-**Fix.** A connection remembers the successes of the last 10 to 20 s (`rpc.ReplyRevocably`). A reset that proves the caller's failure makes the call leave its key, as any failed call does.
+**The undone fix.** A connection remembers the successes of the last 10 to 20 s (`rpc.ReplyRevocably`). A reset that proves the caller's failure makes the call leave its key, as any failed call does.
 No command is new, so it works at cluster version 5. The same workload then left 0 of 1,483 and 0 of 1,389 keys.
 
 **Why a reset can be a proof.** HTTP/2 forbids a reset of a closed stream, so the peer had not processed the trailers. In grpc-go 1.83, `closeStream` runs once, either for the trailers or for the cancellation.
@@ -31,4 +33,4 @@ Calls over JSON have no reset, and are like the first pair. The packages use `Ac
 
 **Cost.** A map entry per grant for up to 20 s, about 12 MB at 10,000 grants a second by estimate.
 
-**Tests.** `TestCanceledLockCallLeavesLock`, `TestCancellationsAmidGrantsLeaveExactlyKeysOfSuccessfulCalls`, `TestOnlyCancellationOfGoInvocationRevokesReply`. Open: `TestKnownIssueLockCallOnLostConnectionKeepsLock`.
+**Tests.** Expected to fail: `TestKnownIssueCanceledLockCallKeepsLock`, `TestKnownIssueLockCallOnLostConnectionKeepsLock`.

@@ -49,7 +49,7 @@ crossed their cancellation. Release 0.4 has the same race, but showed it in none
 
 ## What remains
 
-Release 0.6 narrows the [first](canceled-lock-call.md) and the [third](lock-call-of-killed-process.md) of these.
+Fixes for the [first](canceled-lock-call.md) and the [third](lock-call-of-killed-process.md) of these were built and [undone](confirmed-lock-deleted.md).
 
 - A success that crosses its cancellation leaves a granted key. A reset after the response does not prove that the client has not read it, so deleting the key could give two holders.
 - A killed process that never returns leaves its keys until their leases end. Nothing can tell it from a paused one.

@@ -135,7 +135,6 @@ func Serve(ctx context.Context, config Config) error {
 }
 
 func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, listeners *listenerSet, config *Config) {
-	p.locks.RecordUnansweredCalls(p.options.getRecordPath(), p.options.Logger)
 	// Serve fails only when its listener is closed for a successor.
 	go func() { _ = server.Serve(listeners.client) }()
 	config.Logger.Info("serving clients", "address", config.Listen)

@@ -16,7 +16,6 @@ import (
 	"quorate/internal/service/monitor"
 	"quorate/internal/service/node"
 	"quorate/internal/service/watch"
-	"quorate/internal/storage/wal"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/rpc"
@@ -57,9 +56,6 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.Access.IssueRootToken)
-	if witnessPath, err := wal.FindWitnessPath(s.config.DataDirectory); err == nil {
-		s.locks.RecordUnansweredCalls(witnessPath, s.config.Logger)
-	}
 	s.locks.RegisterBreak(router, s.config.Logger, backend.Access.GetUserName)
 	s.locks.RegisterWithdraw(router, backend.Access.VerifyReceipt)
 	rpc.RegisterMethod(router, lockcallpb.LockCalls_Leave_FullMethodName, backend.LeaveLockCalls)
@@ -97,7 +93,7 @@ func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 	err := errors.New("not ready")
 	if s.replica.HasLeader() && s.replica.IsVerified() && !s.replica.GetStatus().IsDiskStalled {
 		if err = s.replica.WaitForReadBarrier(ctx); err == nil {
-			err = backend.DropFormerLockCalls(ctx, s.locks)
+			err = backend.DropFormerLockCalls(ctx, s.locks.GetProcessSecret())
 		}
 		if err == nil {
 			return nil

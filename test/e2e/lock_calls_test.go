@@ -3,9 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,7 +51,8 @@ func requireFreeLock(t *testing.T, client *clientv3.Client) {
 }
 
 // The cancellation and the response cross on the network.
-func TestCanceledLockCallLeavesLock(t *testing.T) {
+func TestKnownIssueCanceledLockCallKeepsLock(t *testing.T) {
+	testutil.ExpectFailure(t)
 	t.Parallel()
 	const responseDelay = 3 * time.Second
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
@@ -73,47 +71,9 @@ func TestCanceledLockCallLeavesLock(t *testing.T) {
 	requireFreeLock(t, direct)
 }
 
-func TestCancellationsAmidGrantsLeaveExactlyKeysOfSuccessfulCalls(t *testing.T) {
-	t.Parallel()
-	const lockCount = 500
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	locks := v3lockpb.NewLockClient(client.ActiveConnection())
-	holderLeaseID, waiterLeaseID := grantLongLease(t, client), grantLongLease(t, client)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var calls sync.WaitGroup
-	var grantCount atomic.Int64
-	grantedKeys := make([]string, lockCount)
-	for index := range lockCount {
-		name := fmt.Append(nil, "jobs/", index)
-		testutil.RequireResult(locks.Lock(ctx, &v3lockpb.LockRequest{Name: name, Lease: holderLeaseID}))(t)
-		calls.Go(func() {
-			response, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: name, Lease: waiterLeaseID})
-			grantedKeys[index] = string(response.GetKey())
-			if err == nil && grantCount.Add(1) == lockCount/4 {
-				cancel()
-			}
-		})
-	}
-	cluster.WaitForKeyCount(t, client, "jobs/", 2*lockCount)
-	testutil.RequireResult(client.Revoke(t.Context(), clientv3.LeaseID(holderLeaseID)))(t)
-	calls.Wait()
-	cluster.WaitUntil(t, "only the keys of successful calls exist", func() error {
-		remaining := testutil.RequireResult(client.Get(t.Context(), "jobs/", clientv3.WithPrefix()))(t)
-		for _, stored := range remaining.Kvs {
-			if !slices.Contains(grantedKeys, string(stored.Key)) {
-				return fmt.Errorf("the key %s of a failed call exists", stored.Key)
-			}
-		}
-		if remaining.Count != grantCount.Load() {
-			t.Fatalf("%d keys exist, expected those of %d successful calls", remaining.Count, grantCount.Load())
-		}
-		return nil
-	})
-}
-
 // The lock is granted while the replica is down.
-func TestLockCallOfKilledReplicaLeavesLock(t *testing.T) {
+func TestKnownIssueLockCallOfKilledReplicaKeepsLock(t *testing.T) {
+	testutil.ExpectFailure(t)
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
 	leader := c.WaitForLeader()
@@ -129,18 +89,74 @@ func TestLockCallOfKilledReplicaLeavesLock(t *testing.T) {
 	requireFreeLock(t, client)
 }
 
-func TestLockCallOfKilledProxyLeavesLock(t *testing.T) {
+// confirmGrant returns the first key of the lock "job", once Wait has reported its grant.
+func confirmGrant(t *testing.T, client *clientv3.Client) string {
+	first := testutil.RequireResult(client.Get(t.Context(), "job/", clientv3.WithFirstCreate()...))(t).Kvs[0]
+	request := &coordinationpb.WaitRequest{Key: first.Key, Token: first.CreateRevision}
+	testutil.RequireResult(coordinationpb.NewCoordinationClient(client.ActiveConnection()).Wait(t.Context(), request))(t)
+	return string(first.Key)
+}
+
+// The deletion of the last waiter's key shows that the restarted server has dropped the calls of its predecessor.
+func TestRestartKeepsConfirmedKeyOfFailedLockCall(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"replica", "proxy"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
+			leader := c.WaitForLeader()
+			var server interface {
+				NewClient() *clientv3.Client
+				Kill()
+				Start()
+			} = c.ListReplicasExcept(leader)[0]
+			if kind == "proxy" {
+				server = c.StartProxy()
+			}
+			client, waiter := leader.NewClient(), server.NewClient()
+			holderLeaseID, result := startWaitingCall(t.Context(), t, client, waiter)
+			lastLeaseID := grantLongLease(t, client)
+			go func() { _ = callLock(t.Context(), waiter, lastLeaseID) }()
+			cluster.WaitForKeyCount(t, client, "job/", 3)
+			server.Kill()
+			if <-result == nil {
+				t.Fatal("the Lock call succeeded beside a holder")
+			}
+			testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
+			confirmedKey := confirmGrant(t, client)
+			server.Start()
+			cluster.WaitForKeyCount(t, client, fmt.Sprintf("job/%x", lastLeaseID), 0)
+			if testutil.RequireResult(client.Get(t.Context(), confirmedKey))(t).Count == 0 {
+				t.Errorf("the restart has deleted %s, whose grant Wait had confirmed", confirmedKey)
+			}
+		})
+	}
+}
+
+// The caller learns of the grant on another connection, while the success of its call is in transit.
+func TestCancellationAfterSuccessKeepsConfirmedKey(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	proxy, client := c.StartProxy(), c.NewClient()
-	holderLeaseID, result := startWaitingCall(t.Context(), t, client, proxy.NewClient())
-	proxy.Kill()
-	if <-result == nil {
-		t.Fatal("the Lock call succeeded beside a holder")
+	relay := &cluster.Backend{Address: c.Replicas[0].ClientAddress}
+	direct, delayed := c.NewClient(), c.NewClient(cluster.StartBalancer(t, relay))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	holderLeaseID, result := startWaitingCall(ctx, t, direct, delayed)
+	lastLeaseID := grantLongLease(t, direct)
+	go func() { _ = callLock(ctx, delayed, lastLeaseID) }()
+	cluster.WaitForKeyCount(t, direct, "job/", 3)
+	relay.ResponseDelay.Store(int64(grantTimeout))
+	testutil.RequireResult(direct.Revoke(ctx, holderLeaseID))(t)
+	confirmedKey := confirmGrant(t, direct)
+	// The same server must have sent the success by now, which no client can observe.
+	time.Sleep(2 * time.Second)
+	cancel()
+	<-result
+	cluster.WaitForKeyCount(t, direct, fmt.Sprintf("job/%x", lastLeaseID), 0)
+	testutil.RequireResult(direct.Put(t.Context(), "barrier", ""))(t)
+	if testutil.RequireResult(direct.Get(t.Context(), confirmedKey))(t).Count == 0 {
+		t.Errorf("the cancellation has deleted %s, whose grant Wait had confirmed", confirmedKey)
 	}
-	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
-	proxy.Start()
-	requireFreeLock(t, client)
 }
 
 // The deletion of the waiter's key shows that the restarted replica has dropped the calls of its predecessor.
@@ -179,25 +195,6 @@ func TestKnownIssueLockCallOnLostConnectionKeepsLock(t *testing.T) {
 		t.Skip("the response arrived before the connection ended")
 	}
 	requireFreeLock(t, direct)
-}
-
-// A reboot ends the record of the calls that the replica has not answered.
-func TestKnownIssueLockCallOfRebootedReplicaKeepsLock(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
-	leader := c.WaitForLeader()
-	follower, client := c.ListReplicasExcept(leader)[0], leader.NewClient()
-	holderLeaseID, result := startWaitingCall(t.Context(), t, client, follower.NewClient())
-	follower.Kill()
-	if <-result == nil {
-		t.Fatal("the Lock call succeeded beside a holder")
-	}
-	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
-	follower.RemoveWitness()
-	follower.Start()
-	follower.WaitUntilReady()
-	requireFreeLock(t, client)
 }
 
 // The Mutex waits for the set's older key, and the set waits until the name has no key. So the set's waiter is deleted.

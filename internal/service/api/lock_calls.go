@@ -40,34 +40,21 @@ func (b *Backend) proposeLeave(ctx context.Context, processID lockcall.ProcessID
 	return node.ConvertError(err)
 }
 
-// LockProcess is the lock.Service of this process.
-type LockProcess interface {
-	GetProcessSecret() lockcall.Secret
-	ListUnansweredCalls(processID lockcall.ProcessID) [][]uint64
-	RemoveFormerSlotFiles()
-}
-
 // DropFormerLockCalls ends the Lock and Campaign calls of this member's earlier processes. It must follow a read
 // barrier. Only one process of a member passes those at a time, and the command names only processes from before
 // it, so even a delayed one stops no later process.
-func (b *Backend) DropFormerLockCalls(ctx context.Context, locks LockProcess) error {
+func (b *Backend) DropFormerLockCalls(ctx context.Context, ownSecret lockcall.Secret) error {
 	if b.hasDroppedLockCalls.Load() {
 		return nil
 	}
 	for _, processID := range b.Node.Machine.ListLockProcesses(uint64(b.Node.Replica.GetStatus().MemberID)) {
-		if processID == locks.GetProcessSecret().DeriveProcessID() {
+		if processID == ownSecret.DeriveProcessID() {
 			continue
-		}
-		for _, callNumbers := range locks.ListUnansweredCalls(processID) {
-			if err := b.proposeLeave(ctx, processID, callNumbers, false); err != nil {
-				return err
-			}
 		}
 		if err := b.proposeLeave(ctx, processID, nil, true); err != nil {
 			return err
 		}
 	}
-	locks.RemoveFormerSlotFiles()
 	b.hasDroppedLockCalls.Store(true)
 	return nil
 }

@@ -35,12 +35,11 @@
 //
 //   - The call is canceled or times out, the outcome of its write is lost, its caller's access ends, or its replica or
 //     proxy shuts down: Deleted, granted or not. Without a quorum, deleted when that returns.
-//   - Its replica or proxy is killed, or stops without a quorum: Deleted when that process starts again, granted or not.
-//     After a reboot, only if it has not been granted.
+//   - Its replica or proxy is killed, or stops without a quorum: Deleted when that process starts again, unless it has
+//     been granted by then.
 //   - Its replica is removed from the cluster: Deleted, unless it has been granted.
-//   - The cancellation or the timeout crosses the success: Deleted if the client is grpc-go, as etcd's is, and no HTTP/2
-//     proxy is in between. Otherwise as below.
-//   - The success is lost on its way, or the process never returns: Stays until its lease ends.
+//   - The success is lost on its way or crosses the cancellation, or the process never returns: Stays until its lease
+//     ends.
 //
 // A restarted proxy learns of its predecessor from a file beside its session file, so a new container without that file
 // leaves the keys. The calls of a proxy that --replace has replaced go on, and are dropped only if it dies.

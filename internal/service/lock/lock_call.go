@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,8 +38,6 @@ type lockCall struct {
 	joinHeader *etcdserverpb.ResponseHeader
 	// holdsSlot is true from admitJoin until a Join has failed or written the key.
 	holdsSlot bool
-	// numberSlot, if not nil, has the number of the latest Join in callSlots.
-	numberSlot *atomic.Uint64
 }
 
 func (s *Service) handleLock(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
@@ -133,23 +130,9 @@ func (*joinWrite) IgnoresCancellation() bool { return true }
 func (c *lockCall) sendJoin(flushQueue *rpc.FlushQueue) {
 	c.request.Registration = c.service.process.registration.Load()
 	c.request.CallNumber = c.service.process.lastCallNumber.Add(1)
-	if c.numberSlot == nil {
-		c.numberSlot = c.service.process.allocateSlot()
-	}
-	if c.numberSlot != nil {
-		c.numberSlot.Store(c.request.CallNumber)
-	}
 	request, _ := proto.Marshal(&c.request)
 	write := &joinWrite{innerWrite{innerCall{c.info, c.handleJoinResponse}, c.call}}
 	c.service.getRoutes().join(flushQueue, write, request)
-}
-
-// freeNumberSlot keeps a successor of this process from making the call leave.
-func (c *lockCall) freeNumberSlot() {
-	if c.numberSlot != nil {
-		c.service.process.slots.freeSlot(c.numberSlot)
-		c.numberSlot = nil
-	}
 }
 
 func (c *lockCall) handleJoinResponse(flushQueue *rpc.FlushQueue, message []byte, err error) {
@@ -190,7 +173,6 @@ func (c *lockCall) handleJoinError(flushQueue *rpc.FlushQueue, err error) {
 		// etcd's clients do not repeat these calls. The jitter spreads the calls that have waited.
 		c.repeatJoin(flushQueue, time.Duration(failure.RetryDelayMilliseconds)*time.Millisecond+rand.N(maxRestoreSleep))
 	case failure.GetReason() == coordinationpb.Failure_REASON_UPGRADE_NOT_FINALIZED:
-		c.freeNumberSlot()
 		c.releaseResources(flushQueue, false)
 		c.service.finishCall(c.waiter)
 		c.service.serveAtVersion4(c.call, &c.request)
@@ -223,7 +205,6 @@ func (c *lockCall) repeatJoin(flushQueue *rpc.FlushQueue, delay time.Duration) {
 }
 
 func (c *lockCall) failUnjoinedCall(flushQueue *rpc.FlushQueue, err error) {
-	c.freeNumberSlot()
 	c.releaseSlot(context.Canceled)
 	c.releaseResources(flushQueue, false)
 	c.call.Fail(flushQueue, err)
@@ -242,9 +223,7 @@ func (c *lockCall) completeJoinedCall(flushQueue *rpc.FlushQueue, token int64, e
 		go c.failAfterLeaving(err)
 		return
 	}
-	c.freeNumberSlot()
-	grant := encodeGrant(&c.request, c.joinHeader, token)
-	rpc.ReplyRevocably(flushQueue, c.call, grant, answeredCall{c.service, c.request.CallNumber})
+	c.call.Reply(flushQueue, encodeGrant(&c.request, c.joinHeader, token))
 	c.service.finishCall(c.waiter)
 }
 
@@ -259,9 +238,6 @@ func (c *lockCall) failAfterLeaving(err error) {
 	c.call.Fail(&flushQueue, err)
 	flushQueue.Flush()
 	<-hasLeft
-	if c.service.stoppedCtx.Err() == nil {
-		c.freeNumberSlot()
-	}
 }
 
 // encodeGrant returns the response of Lock if request keeps the value, and otherwise that of Campaign.

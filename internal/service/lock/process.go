@@ -3,7 +3,6 @@ package lock
 import (
 	"context"
 	"crypto/rand"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -18,7 +17,6 @@ const maxCallsPerLeave = 1 << 16
 type process struct {
 	secret                       lockcall.Secret
 	registration, lastCallNumber atomic.Uint64
-	slots                        callSlots
 
 	mutex sync.Mutex
 	// batches holds the failed calls that have not left yet. The first one is being sent.
@@ -83,24 +81,5 @@ func (s *Service) sendLeave(request *lockcallpb.LeaveRequest) error {
 
 // DropCalls makes the cluster drop the waiting calls of a process that has died. It retries until Shutdown.
 func (s *Service) DropCalls(secret lockcall.Secret) error {
-	processID := secret.DeriveProcessID()
-	for _, callNumbers := range s.ListUnansweredCalls(processID) {
-		if err := s.sendLeave(&lockcallpb.LeaveRequest{ProcessSecret: secret[:], CallNumbers: callNumbers}); err != nil {
-			return err
-		}
-	}
-	err := s.sendLeave(&lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true})
-	if slots := &s.process.slots; err == nil && slots.pathPrefix != "" {
-		_ = os.Remove(slots.formatPath(processID))
-	}
-	return err
+	return s.sendLeave(&lockcallpb.LeaveRequest{ProcessSecret: secret[:], StopsProcess: true})
 }
-
-// answeredCall is a call whose success has been sent.
-type answeredCall struct {
-	service    *Service
-	callNumber uint64
-}
-
-// Cancel implements rpc.Canceler for a success that has not reached its caller.
-func (c answeredCall) Cancel() { c.service.leaveCall(c.callNumber) }

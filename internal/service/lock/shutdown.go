@@ -94,15 +94,7 @@ func (b *blockedCalls) hasCallDueBy(monotonicTime time.Duration) bool {
 // Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when their keys are deleted,
 // none has been for shutdownTimeout, or maxShutdownDuration has passed. The process's handlers must work until then.
 // It reports whether all calls have ended.
-func (s *Service) Shutdown() (isComplete bool) {
-	isComplete = s.endAllCalls()
-	if isComplete {
-		s.process.slots.removeFile()
-	}
-	return isComplete
-}
-
-func (b *blockedCalls) endAllCalls() (isComplete bool) {
+func (b *blockedCalls) Shutdown() (isComplete bool) {
 	b.callMutex.Lock()
 	b.phase = serviceStopping
 	b.shutdownTimer = time.AfterFunc(shutdownTimeout, b.finishShutdown)

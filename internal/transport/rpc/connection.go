@@ -81,9 +81,6 @@ type connection struct {
 	largeRequests largeRequests
 	// isLimitRequested makes the poller start the limit of byteWindow.
 	isLimitRequested bool
-	// hasPeerPushSetting means that the peer has sent SETTINGS_ENABLE_PUSH.
-	hasPeerPushSetting bool
-	revocableReplies   revocableReplies
 
 	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer

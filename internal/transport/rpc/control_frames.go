@@ -61,16 +61,12 @@ func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) e
 	case f.Kind == h2.FrameWindowUpdate:
 		return c.applyWindowUpdateLocked(flushQueue, f.StreamID, int(f.GetUint31()))
 	case f.Kind == h2.FrameRSTStream:
-		resetCode := h2.ErrCode(binary.BigEndian.Uint32(f.Payload))
-		if resetCode == h2.ErrCodeCancel {
-			c.revocableReplies.revokeReply(f.StreamID)
-		}
 		s, err := c.findStreamLocked(f.StreamID)
 		if s != nil {
 			if c.byteWindow.size != 0 && s.isUnary && !s.isReceiveClosed {
 				c.reportCanceledRequest(c.socket.GetPollTime())
 			}
-			c.removeStreamLocked(flushQueue, s, c.convertResetCode(s, resetCode))
+			c.removeStreamLocked(flushQueue, s, c.convertResetCode(s, h2.ErrCode(binary.BigEndian.Uint32(f.Payload))))
 		}
 		return err
 	}
@@ -105,8 +101,6 @@ func (c *connection) applySettingsLocked(flushQueue *FlushQueue, f http2.Frame) 
 		switch value := int(setting.Val); setting.ID {
 		case h2.SettingInitialWindowSize:
 			c.peerStreamWindowBytes = value
-		case h2.SettingEnablePush:
-			c.hasPeerPushSetting = true
 		case h2.SettingMaxFrameSize:
 			c.output.MaxFrameBytes = value
 		case h2.SettingMaxConcurrentStreams:

@@ -87,7 +87,6 @@ func (s *stream) receiveData(flushQueue *FlushQueue, data []byte, endsStream boo
 	case endsStream && s.input.GetLength() > 0 && !s.hasCompleteInput():
 		s.abortStream(flushQueue, errTruncatedMessage)
 	case endsStream && message != nil:
-		s.endsWithMessage = true
 		s.connection.role.handleEndOfData(flushQueue, s, message)
 	case endsStream:
 		s.connection.role.handleEndOfData(flushQueue, s, s.input.GetBytes())

@@ -78,8 +78,6 @@ type stream struct {
 	endsOnShutdown bool
 	// isLogin selects the refusal of outcome.ConvertLoginError.
 	isLogin bool
-	// endsWithMessage means that the frame with the end of a unary call's message also had END_STREAM.
-	endsWithMessage bool
 
 	// The connection's mutex guards the remaining fields.
 	// admittedBytes is the size of a request that largeRequests has admitted, until its call is completed.
