@@ -18,7 +18,7 @@ The three were built together, and all 160 puts then succeeded on both paths. `T
 Both queues refuse a call that has used four fifths of the time to its deadline. Otherwise a lasting excess would start every call just before it expires.
 
 The limit per connection also bounds what a [paused worker](starved-load-generator.md#small-puts-a-paused-worker-bypasses-the-window) starts at once. A small put waits for 4, 4 and 4 of its
-puts of 1 MiB, instead of 13 and 12. That does not cover puts up to 256 KiB, for which [the patch](experiments/resumed-writes.patch) remains untested.
+puts of 1 MiB, instead of 13 and 12. Puts up to 256 KiB were [covered later](resumed-writes.md).
 
 Rejected by reasoning:
 

@@ -71,7 +71,7 @@ It still showed 12 large puts, with the process stopped for 400 of every 700 ms.
 **Cause.** The writes of a connection that answers no PING [return their credit](write-order.md) after 100 ms. That admits its next writes, which do the same.
 When it answers, they are all numbered together, outside `maxLargeCost`. With `creditTicks` raised from 10 to 200, the delay beside a pausing worker is 4 large puts instead of 12 to 13.
 
-**Open, with a fix in [a patch](experiments/resumed-writes.patch).** The patch changes how a proxy orders writes and has had no independent test, so it is not applied. Its own process test timed out, for an unknown reason.
+**[Fixed since](resumed-writes.md) in another way. The first attempt was [a patch](experiments/resumed-writes.patch).** The patch changes how a proxy orders writes and has had no independent test, so it is not applied. Its own process test timed out, for an unknown reason.
 With it, when the connection answers, its suspended writes take their credit again. The first 4 MiB start at once, and the others return to the head of their client's queue as new calls.
 They then take a new position and a new confirmation, so the [order of writes](write-order.md) holds as for any call. The delay is 4 large puts instead of 13 to 14 (`TestSmallPutsOvertakeLargePutsOfPausedWorker`).
 

@@ -66,6 +66,8 @@ type forwardedCall struct {
 	lane          *lane
 	queued        flow.Request[queuedCall]
 	responseBytes int
+	// suspendingLane replaces lane from suspendCredit until returnCredit.
+	suspendingLane *lane
 	// requiredRevision is the result of Session.GetWriteRevision before the latest attempt of a serializable read.
 	requiredRevision int64
 	// conflictCount is the result of Session.FindConflict for the latest attempt of a read.
@@ -185,6 +187,17 @@ func (c *forwardedCall) returnCredit(flushQueue *rpc.FlushQueue) {
 		c.lane = nil
 		l.finishCall(flushQueue, &c.queued, c.responseBytes)
 	}
+	if l := c.suspendingLane; l != nil {
+		c.suspendingLane = nil
+		l.finishSuspendedCall(flushQueue, &c.queued)
+	}
+}
+
+// suspendCredit passes the credit of c to other clients, but keeps c within the limit of its own. c.lane must be set.
+func (c *forwardedCall) suspendCredit(flushQueue *rpc.FlushQueue) {
+	c.suspendingLane = c.lane
+	c.lane = nil
+	c.suspendingLane.suspendCall(flushQueue, &c.queued)
 }
 
 // reserveDedicatedCall returns false if it has refused the call.

@@ -288,13 +288,23 @@ func (o *callOrder) hasExpiredLocked(p *position) bool {
 		(!p.isOverTCP || c.lane != nil || c.proxy.successorCount.Load() > 0 || c.client.IsAbandoned())
 }
 
+// releaseCredit keeps the later writes of a silent client on a Unix socket in the lane, or all would be sent at once when it
+// answers. Those of a congested TCP connection must leave the lane, which would refuse them. See journal/resumed-writes.md.
+func (p *position) releaseCredit(flushQueue *rpc.FlushQueue) {
+	if p.isOverTCP {
+		p.call.returnCredit(flushQueue)
+	} else {
+		p.call.suspendCredit(flushQueue)
+	}
+}
+
 // takeExpiredLocked also returns the credit of the changes that stay. It sorts the clients, because a simulation must not depend on the order of a map.
 func (o *callOrder) takeExpiredLocked(flushQueue *rpc.FlushQueue) (expired []*position) {
 	for _, clientID := range slices.Sorted(maps.Keys(o.suspended)) {
 		client := o.suspended[clientID]
 		client.changes = slices.DeleteFunc(client.changes, func(p *position) bool {
 			if p.call.lane != nil && o.tickCount-client.startTick > creditTicks && p.call.tryReserveDedicatedCall() {
-				p.call.returnCredit(flushQueue)
+				p.releaseCredit(flushQueue)
 			}
 			hasExpired := o.hasExpiredLocked(p)
 			if hasExpired {

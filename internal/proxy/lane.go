@@ -83,6 +83,21 @@ func (l *lane) finishCall(flushQueue *rpc.FlushQueue, request *flow.Request[queu
 	l.scheduleFlushLocked(flushQueue)
 }
 
+// suspendCall returns the credit of a request that has not been sent yet. finishSuspendedCall must follow.
+func (l *lane) suspendCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.SuspendRequest(request)
+	l.scheduleFlushLocked(flushQueue)
+}
+
+func (l *lane) finishSuspendedCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.FinishSuspendedRequest(request)
+	l.scheduleFlushLocked(flushQueue)
+}
+
 func (l *lane) scheduleFlushLocked(flushQueue *rpc.FlushQueue) {
 	if !l.isFlushScheduled && l.queue.HasBacklog() {
 		l.isFlushScheduled = true

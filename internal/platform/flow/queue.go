@@ -85,6 +85,8 @@ type Queue[Owner any] struct {
 	virtualTime                              float64
 	// clients has those with a waiting or unanswered request.
 	clients map[uint64]*client[Owner]
+	// suspendedCosts has, by client ID, the sum for the requests between SuspendRequest and FinishSuspendedRequest.
+	suspendedCosts map[uint64]int
 	// A client with waiting requests is in listed. It is also in ready, unless it waits for a response of its own.
 	ready         clientHeap[Owner]
 	listed, spare []*client[Owner]
@@ -98,6 +100,7 @@ type Queue[Owner any] struct {
 func (q *Queue[Owner]) Initialize(maxWaitingCost int) {
 	q.window = window{size: idleWindowSize, fullSize: idleWindowSize}
 	q.maxWaitingCost, q.clients = maxWaitingCost, map[uint64]*client[Owner]{}
+	q.suspendedCosts = map[uint64]int{}
 }
 
 // SetClockOffset sets what must be added to a time to get that of a clock which all senders share.
@@ -178,9 +181,35 @@ func (q *Queue[Owner]) CancelRequest(r *Request[Owner]) {
 	q.releaseIdleClient(c)
 }
 
+// SuspendRequest returns the credit of a started request that will be sent later, regardless of the window. Until
+// FinishSuspendedRequest it counts toward its client's maxLargeCost, which so bounds what that client then sends at once.
+func (q *Queue[Owner]) SuspendRequest(r *Request[Owner]) {
+	q.suspendedCosts[r.ClientID] += r.Cost
+	q.CancelRequest(r)
+}
+
+// FinishSuspendedRequest follows SuspendRequest once r has been answered or has failed.
+func (q *Queue[Owner]) FinishSuspendedRequest(r *Request[Owner]) {
+	q.suspendedCosts[r.ClientID] -= r.Cost
+	if q.suspendedCosts[r.ClientID] == 0 {
+		delete(q.suspendedCosts, r.ClientID)
+	}
+	if c := q.clients[r.ClientID]; c != nil {
+		q.markReady(c)
+	}
+}
+
+// isLimitedBySuspension reports whether c must wait for the end of one of its own requests, because some are suspended.
+func (q *Queue[Owner]) isLimitedBySuspension(c *client[Owner]) bool {
+	suspendedCost := q.suspendedCosts[c.id]
+	return suspendedCost > 0 && suspendedCost+c.inflightCost >= maxLargeCost
+}
+
 func (q *Queue[Owner]) canStart(r *Request[Owner]) bool {
 	size, ownCost := q.window.size, r.client.inflightCost
 	switch {
+	case q.isLimitedBySuspension(r.client):
+		return false
 	case float64(q.inflightCost+ownCost) < size:
 		return r.Cost <= maxSmallCost || ownCost < maxLargeCost
 	case ownCost+r.Cost > maxSmallCost:
@@ -203,7 +232,7 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 	for q.window.updateSize(now, q.HasBacklog(), q.detector.isOverloaded()); len(q.ready) > 0; {
 		c := q.ready[0]
 		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
-		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {
+		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 && !q.isLimitedBySuspension(c) {
 			return nil
 		}
 		heap.Pop(&q.ready)
