@@ -617,5 +617,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [python-test-ports](python-test-ports.md) | Two servers of a Python test could get the same port |
 | [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
 | [starved-load-generator](starved-load-generator.md) | Two tests of narrow links fail if their own process is starved |
+| [full-proxy-link](full-proxy-link.md) | Open: writes fail on a full, lossy link between proxies |
+| [burst-on-slower-path](burst-on-slower-path.md) | Open: a burst is refused just after the round trip has risen |
 | [resumed-writes](resumed-writes.md) | A paused worker's puts of up to 256 KiB bypassed the window when it resumed |
 | [unseen-expiry-trace](unseen-expiry-trace.md) | The generator missed the expiry of lost hosts' leases |

@@ -50,7 +50,7 @@ The link from the second rack proxy carries 50 Mbit/s, three quarters of the nee
 Two further alternating pairs had a write p99 of 1,884 and 2,163 with one connection, and 100 and 115 with two.
 
 With packets of 9,000 bytes and a queue of 40, the write p99 was 1,458 to 1,851 in three runs with one connection, and 408 to 995 in four with two. Refusals fell from about 3,000 to at most 174.
-**But more writes failed:** 375, 366, 182 and 3, against 0, 0 and 150. The losses end a connection by its acknowledgment timeout, which ends all to that upstream, and those hosts had no other.
+**But more writes failed:** 375, 366, 182 and 3, against 0, 0 and 150. The losses end a connection by its acknowledgment timeout, which ends all to that upstream, and those hosts had no other. [That is not the only cause](full-proxy-link.md).
 The connection of large reads was rejected for the feed, because a lock's grant would wait behind a snapshot.
 
 With starved host proxies alone, or a starved rack proxy alone, the connection gains nothing: the write p99 was 848 and 414 without it, and 995 and 453 with it. Those writes wait for a core.

@@ -92,7 +92,7 @@ There are three causes, and **only the first is fixed**:
 2. Large reads are limited to 48 per round trip, and nothing refuses those that wait (`TestKnownIssueBurstOfLargeReadsWaitsForSlotsOnLossyPath`). A fix would take the slot only when the response's length has arrived and exceeds one chunk.
    The simulator overstates this cause: its replicas send responses separately from 1 KiB, and real ones from 128 KiB.
 3. A window cannot grow on a path whose latency has just risen to its target, because it cannot tell that from the queue of other proxies. The burst is then mostly refused, and a late call is probably one whose burst was too short for that verdict.
-   Wrong guess: that earlier drains would help.
+   Wrong guess: that earlier drains would help. [Two later attempts](burst-on-slower-path.md) failed too.
 
 With the first fix, seeds 1819, 2162 and 2954 of 0 to 2,999 are late, and none fails otherwise. Other changes also moved the schedules, and 3 against 7 is too few to show a gain.
 
