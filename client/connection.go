@@ -150,7 +150,10 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 		// A server can notice the deadline before ctx does.
 		isInterrupted := err != nil && (ctx.Err() != nil || status.Code(err) == codes.DeadlineExceeded)
 		if !isInterrupted && restoreDelay == 0 && (l.isBroken.Load() || status.Code(err) == codes.Unavailable) {
+			c.selector.budget.recordOutage()
 			c.selector.requestSearch()
+		} else if err == nil {
+			c.selector.budget.recordSuccess()
 		}
 		switch isUnknown := !isRepeatable && err != nil && outcome.Classify(err) != outcome.NotExecuted; {
 		case isUnknown && isInterrupted:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 // dozens of renewals. So each such connection doubles the wait for the next, with jitter (journal/connection-budget.md).
 // The replacement of a connection that has failed is not counted. The zero value is ready for use.
 type connectionBudget struct {
+	isInOutage atomic.Bool
+
 	mutex sync.Mutex
 	// lastOpenTime is a readClock time. The next connection follows it by waitFactor times the caller's interval.
 	lastOpenTime time.Duration
@@ -40,6 +43,18 @@ func (b *connectionBudget) tryAcquire(interval time.Duration) bool {
 	b.backoffFactor = min(max(2*b.backoffFactor*decay, 1), maxBackoffFactor)
 	b.waitFactor = b.backoffFactor * (0.5 + rand.Float64())
 	return true
+}
+
+// recordOutage follows a request that no server was available for.
+func (b *connectionBudget) recordOutage() { b.isInOutage.Store(true) }
+
+// recordSuccess forgets the backoff of an outage, which says nothing about saturation, and would delay the next failover.
+func (b *connectionBudget) recordSuccess() {
+	if b.isInOutage.Load() && b.isInOutage.Swap(false) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.backoffFactor, b.waitFactor = 0, 0
+	}
 }
 
 // addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.

@@ -32,3 +32,17 @@ func TestConnectionBudgetBacksOffAndRecovers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEndOfOutageResetsConnectionBudget(t *testing.T) {
+	var budget connectionBudget
+	budget.tryAcquire(time.Hour)
+	if budget.recordSuccess(); budget.tryAcquire(time.Hour) {
+		t.Error("a success without an outage has reset the budget")
+	}
+	if budget.recordOutage(); budget.tryAcquire(time.Hour) {
+		t.Error("an outage has reset the budget before its end")
+	}
+	if budget.recordSuccess(); !budget.tryAcquire(time.Hour) {
+		t.Error("a connection was refused after the end of an outage")
+	}
+}

@@ -79,6 +79,19 @@ Without a spare, its first connection is as early as before, and the further one
 A renewal then reaches about three further endpoints before its deadline, instead of four in Go and nine in Python. Python's first hedge follows after 10% of the TTL instead of 5%.
 A client whose round trip exceeds 100 ms renews on its main connection until a renewal is late.
 
+## A failover just after an outage
+
+**Found by** a tester (a model) that wrote none of the code. An outage of 15 s raised the searches' backoff, and only time lowered it. If two of five replicas then froze, reads stalled for 6 to 12 s, against 3.5 s without a budget.
+
+The first request that succeeds after an `Unavailable` now resets that budget (`TestOnlyEndOfOutageResetsConnectionBudget`). The longest reads in three runs, with both builds' clients on one cluster:
+
+| | Before, s | After |
+|---|---|---|
+| Go | 4.0, 11.5, 6.0 | 2.0, 3.5, 2.0 |
+| Python | 5.7, 7.3, 6.2 | 1.7, 3.5, 3.4 |
+
+The runs on saturated replicas above were not repeated with it.
+
 ## The proxies
 
 A proxy's router was read for the same mistakes, and not changed. It already has a jittered backoff per endpoint, one attempt at a time per endpoint, and thresholds that double with each move. Its hedges have a budget, and use open connections.

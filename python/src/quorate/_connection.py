@@ -192,10 +192,13 @@ class Connection:
             try:
                 if link.is_broken:
                     raise build_refusal(self.selector.last_failure)
-                return await self.send_with_token(context, link, send_attempt)
+                result = await self.send_with_token(context, link, send_attempt)
+                self.selector.budget.record_success()
+                return result
             except RequestError as error:
                 restore_delay = get_failure(error).retry_delay_milliseconds / 1000
                 if error.code == "UNAVAILABLE" and not restore_delay:
+                    self.selector.budget.record_outage()
                     self.selector.request_search()
                 if not is_repeatable and may_be_executed(error):
                     raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None

@@ -17,6 +17,16 @@ class ConnectionBudget:
         self._last_open_time = -math.inf
         self._backoff_factor = 0.0
         self._wait_factor = 0.0
+        self._is_in_outage = False
+
+    def record_outage(self) -> None:
+        self._is_in_outage = True
+
+    def record_success(self) -> None:
+        """Forget the backoff of an outage, which would delay the next failover."""
+        if self._is_in_outage:
+            self._is_in_outage = False
+            self._backoff_factor = self._wait_factor = 0.0
 
     def try_acquire(self, interval: float) -> bool:
         """Return whether the caller may open a connection. interval is its mean wait after the first one."""

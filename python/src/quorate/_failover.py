@@ -79,7 +79,7 @@ class Selector:
         self._raise_time = 0.0
         self._search_requested = Flag()
         self._capacity_check_time = 0.0
-        self._budget = ConnectionBudget()
+        self.budget = ConnectionBudget()
         self.last_failure = "no endpoint has answered"
         self.current = open_link(addresses[0], Cluster(context))
         self.current.is_broken = True
@@ -215,7 +215,7 @@ class Selector:
         """Remove indexes up to the first whose spare is warm or may connect, and return that one."""
         while indexes:
             index = indexes.popleft()
-            if self._is_warm(index) or not needs_budget or self._budget.try_acquire(_SPARE_INTERVAL):
+            if self._is_warm(index) or not needs_budget or self.budget.try_acquire(_SPARE_INTERVAL):
                 return index
         return None
 
@@ -262,7 +262,7 @@ class Selector:
         if not link or link.is_broken:
             link = self.open_link(self._spare_addresses[index], self.current.cluster)
             self._spares[index] = link
-        return _Probe(self._context, link, self._budget)
+        return _Probe(self._context, link, self.budget)
 
     async def _is_faster(self, candidate: Link) -> bool:
         for _ in range(_WINNING_ROUND_COUNT):
