@@ -455,7 +455,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
 | [listing-page-token](listing-page-token.md) | Page tokens revealed the keys of unreadable locks |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
-| [anonymous-rollback-claim](anonymous-rollback-claim.md) | A caller without credentials degraded the health verdict |
+| [anonymous-rollback-claim](anonymous-rollback-claim.md) | A caller without credentials degrades the health verdict (open) |
+| [unreported-rollback](unreported-rollback.md) | With auth, a real rollback left `status` healthy |
 | [lease-owner](lease-owner.md) | Any user could end a lease without keys |
 | [password-proof](password-proof.md) | A restart ended the sessions of password users |
 | [password-proof-lockout](password-proof-lockout.md) | One wrong password made all logins of its user wait for bcrypt |

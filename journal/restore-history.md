@@ -44,7 +44,7 @@ So a process of a former holder that took one more lock wrote without its lost o
 The claim travels in the request of the existing probe. Release 0.4 ignores that request and answers, so no fallback is needed.
 
 - A proxy presents its revision only if the upstream's status is below it. For a replica that is never the case without a rollback, so a connection costs no further round trip.
-- A proxy forwards a client's claim and never adopts it. The alarm changes the verdict but not `/readyz`, because a claim can be false. Under auth it [needs credentials or a proof](anonymous-rollback-claim.md).
+- A proxy forwards a client's claim and never adopts it. The alarm changes the verdict but not `/readyz`, because a claim [needs no credentials](anonymous-rollback-claim.md).
 - The refusal is final in the client. Otherwise it would end as soon as other clients' writes had passed the missing revision, and watchers would resume across two histories.
 - Detection is not prevention. A caller that connects only after the revision has passed its own notices nothing.
 

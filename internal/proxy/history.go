@@ -61,7 +61,7 @@ func (p *Proxy) presentHistory(ctx context.Context, l *link) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	claim := wire.HistoryClaim{ClusterID: current.clusterID, Revision: revision, RevisionProof: p.status.Load().RevisionProof}
+	claim := wire.HistoryClaim{ClusterID: current.clusterID, Revision: revision}
 	_, err := l.conn.CallAndWait(ctx, barrierProbeMethod, claim.Encode())
 	if coordinationpb.GetFailure(err).GetReason() == coordinationpb.Failure_REASON_HISTORY_ROLLED_BACK {
 		return &route.RollbackError{ClusterID: current.clusterID, Refusal: err}

@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"bytes"
-
-	"google.golang.org/protobuf/encoding/protowire"
-)
+import "google.golang.org/protobuf/encoding/protowire"
 
 // probeWriteNumbersField is the field of a probe's response that holds Lineage.AcceptsWriteNumbers.
 const probeWriteNumbersField = 16
@@ -17,29 +13,21 @@ const ProbeAncestorField = 14
 type HistoryClaim struct {
 	ClusterID uint64
 	Revision  int64
-	// RevisionProof is the latest that a proxy has received. It replaces credentials, which a proxy may lack.
-	RevisionProof []byte
 }
 
 // Encode returns a nonempty message, because a proxy answers an empty probe itself.
 func (c HistoryClaim) Encode() []byte {
-	return AppendBytes(AppendInt(AppendInt(nil, 1, int64(c.ClusterID)), 2, max(c.Revision, 1)), 3, c.RevisionProof)
+	return AppendInt(AppendInt(nil, 1, int64(c.ClusterID)), 2, max(c.Revision, 1))
 }
 
 // DecodeHistoryClaim returns the zero value for an empty message.
-func DecodeHistoryClaim(message []byte) (claim HistoryClaim, err error) {
-	reader := NewReader(message)
-	for reader.Next() {
-		switch reader.Tag {
-		case 1<<3 | VarintType:
-			claim.ClusterID = reader.Varint
-		case 2<<3 | VarintType:
-			claim.Revision = int64(reader.Varint)
-		case 3<<3 | BytesType:
-			claim.RevisionProof = bytes.Clone(reader.Bytes)
-		}
+func DecodeHistoryClaim(message []byte) (HistoryClaim, error) {
+	clusterID, err := DecodeInt(message, 1)
+	if err != nil {
+		return HistoryClaim{}, err
 	}
-	return claim, reader.GetError()
+	revision, err := DecodeInt(message, 2)
+	return HistoryClaim{uint64(clusterID), revision}, err
 }
 
 // Lineage is the part of a probe's response that identifies the server's history.

@@ -151,7 +151,9 @@ func TestCancellationAfterSuccessKeepsConfirmedKey(t *testing.T) {
 	// The same server must have sent the success by now, which no client can observe.
 	time.Sleep(2 * time.Second)
 	cancel()
-	<-result
+	if <-result == nil {
+		t.Skip("the response arrived before the cancellation")
+	}
 	cluster.WaitForKeyCount(t, direct, fmt.Sprintf("job/%x", lastLeaseID), 0)
 	testutil.RequireResult(direct.Put(t.Context(), "barrier", ""))(t)
 	if testutil.RequireResult(direct.Get(t.Context(), confirmedKey))(t).Count == 0 {

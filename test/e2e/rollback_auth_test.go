@@ -31,8 +31,11 @@ func waitForProbedRevision(t *testing.T, proxy *cluster.Endpoint, revision int64
 
 func TestRollbackUnderAuthIsReportedByUsersAndProxies(t *testing.T) {
 	t.Parallel()
-	for _, witness := range []string{"package", "host proxy"} {
-		t.Run(witness, func(t *testing.T) {
+	for _, scenario := range []struct {
+		witness       string
+		revokesTokens bool
+	}{{"package", false}, {"package", true}, {"host proxy", false}, {"host proxy", true}} {
+		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 			enableAuth(t, c)
@@ -40,9 +43,14 @@ func TestRollbackUnderAuthIsReportedByUsersAndProxies(t *testing.T) {
 			replica.Kill()
 			oldDisk := replica.CopyDisk()
 			c.StartAll()
+			if scenario.revokesTokens {
+				// Nothing that the cluster signs from now on is valid in the state of oldDisk.
+				arguments := append([]string{"revoke", "tokens", "--user", "root:" + rootPassword}, c.BuildClientFlags(c.GetEndpoints()...)...)
+				testutil.RequireResult(cluster.RunQuorate(arguments...))(t)
+			}
 			lostRevision := putValue(t, newUserClient(t, c.BuildClientConfig(), "alice", alicePassword), "jobs/lost", "")
 			var rack *cluster.Endpoint
-			if witness == "package" {
+			if scenario.witness == "package" {
 				config := client.Config{Endpoints: c.GetEndpoints(), Username: "alice", Password: alicePassword}
 				store := testutil.RequireResult(client.New(config))(t)
 				defer store.Close()

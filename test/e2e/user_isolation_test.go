@@ -93,7 +93,8 @@ func TestTwoUsersCannotTakeAllWriteSessionsOfProxies(t *testing.T) {
 	}
 }
 
-func TestClaimWithoutCredentialsDoesNotDegradeHealth(t *testing.T) {
+func TestKnownIssueClaimWithoutCredentialsDegradesHealth(t *testing.T) {
+	testutil.ExpectFailure(t)
 	t.Parallel()
 	c, alice, _ := startClusterWithUsers(t)
 	clusterID := testutil.RequireResult(alice.Get(t.Context(), "jobs/"))(t).Header.ClusterId

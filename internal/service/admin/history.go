@@ -9,14 +9,12 @@ import (
 	"quorate/internal/wire"
 )
 
-// rollbackAlarm records the clients that have seen a revision which this replica lacks. It only reports: a user's claim
-// can be false, so it must affect no other call. It lasts until the process ends, because a rollback never heals.
+// rollbackAlarm records the clients that have seen a revision which this replica lacks. It only reports: a claim needs
+// no credentials, so it must affect no other call. It lasts until the process ends, because a rollback never heals.
 type rollbackAlarm struct {
 	// firstMissingRevision is the claim of the first refused client, or 0.
 	firstMissingRevision atomic.Int64
 	refusalCount         atomic.Uint64
-	// hasLoggedAnonymous is set by the first claim that does not count.
-	hasLoggedAnonymous atomic.Bool
 }
 
 // GetHistory returns the restore delay and the rollback alarm.
@@ -34,26 +32,13 @@ func (s *Service) CheckHistoryClaim(info rpc.CallInfo, claim wire.HistoryClaim) 
 	if claim.ClusterID != s.node.ClusterID || claim.Revision <= revision {
 		return nil
 	}
-	s.reportMissingRevision(info, claim, revision)
+	s.rollback.refusalCount.Add(1)
+	if s.rollback.firstMissingRevision.CompareAndSwap(0, claim.Revision) {
+		s.node.Options.Logger.Error("a client has seen a revision that the cluster lacks: its data was rolled back",
+			"clientRevision", claim.Revision, "revision", revision, "host", wire.GetOriginHost(info),
+			"action", health.RollbackAction)
+	}
 	failure := &coordinationpb.Failure{Reason: coordinationpb.Failure_REASON_HISTORY_ROLLED_BACK}
 	return failure.NewError("quorate: cluster %x is at revision %d, but the caller has seen revision %d: "+
 		"its data was rolled back; %s", s.node.ClusterID, revision, claim.Revision, health.RollbackAction)
-}
-
-// reportMissingRevision raises the alarm for a claim that has credentials, or the proof of a revision above revision.
-func (s *Service) reportMissingRevision(info rpc.CallInfo, claim wire.HistoryClaim, revision int64) {
-	logger := s.node.Options.Logger.With("clientRevision", claim.Revision, "revision", revision,
-		"host", wire.GetOriginHost(info))
-	_, err := s.access.ConfirmCaller(info)
-	if err != nil && s.node.Machine.GetAuthState().GetProvenRevision(claim.ClusterID, claim.RevisionProof) <= revision {
-		if !s.rollback.hasLoggedAnonymous.Swap(true) {
-			logger.Warn("a caller without valid credentials claims a revision that the cluster lacks")
-		}
-		return
-	}
-	s.rollback.refusalCount.Add(1)
-	if s.rollback.firstMissingRevision.CompareAndSwap(0, claim.Revision) {
-		logger.Error("a client has seen a revision that the cluster lacks: its data was rolled back",
-			"action", health.RollbackAction)
-	}
 }

@@ -70,7 +70,6 @@ func (s *proxyService) encodeStatus(info rpc.CallInfo) ([]byte, error) {
 	response.Load, response.ReadLatency = s.load.MeasureLoad(response.Clock)
 	if state := b.Node.Machine.GetAuthState(); state.IsEnabled {
 		response.AuthEpoch = int64(state.EnableVersion)
-		response.RevisionProof = state.SignRevision(b.Node.ClusterID, response.Header.Revision)
 	}
 	membership, leaderID := b.Node.Replica.GetMembersAndLeader()
 	response.IsVoter = membership.IsVoter(raft.MemberID(b.Node.MemberID))

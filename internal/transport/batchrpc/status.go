@@ -1,12 +1,9 @@
 package batchrpc
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/raft"
 	"quorate/internal/wire"
@@ -50,8 +47,6 @@ type Status struct {
 	// A speculative read needs the answers of RequiredVoterCount other voters, and saves at least PeerRoundTrip.
 	RequiredVoterCount int
 	PeerRoundTrip      time.Duration
-	// RevisionProof is the result of auth.State.SignRevision for Header.
-	RevisionProof []byte
 }
 
 const (
@@ -71,7 +66,6 @@ const (
 	// statusSpeculationField is a message, because package wire writes no field number above 15.
 	statusSpeculationField
 	_ // wire.Lineage.AcceptsWriteNumbers
-	statusRevisionProofField
 )
 
 const (
@@ -99,10 +93,6 @@ func (s *Status) Encode() []byte {
 	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
 	message = wire.AppendInt(message, statusFormerClusterField, int64(s.FormerClusterID))
 	message = wire.AppendBytes(message, statusSpeculationField, s.encodeSpeculation())
-	if len(s.RevisionProof) > 0 {
-		message = protowire.AppendTag(message, statusRevisionProofField, protowire.BytesType)
-		message = protowire.AppendBytes(message, s.RevisionProof)
-	}
 	for _, id := range s.AncestorIDs {
 		message = wire.AppendInt(message, wire.ProbeAncestorField, int64(id))
 	}
@@ -145,8 +135,6 @@ func DecodeStatus(message []byte) (*Status, error) {
 			if err := s.decodeSpeculation(reader.Bytes); err != nil {
 				return nil, err
 			}
-		case statusRevisionProofField<<3 | wire.BytesType:
-			s.RevisionProof = bytes.Clone(reader.Bytes)
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:

@@ -106,9 +106,6 @@ class Link:
         cluster = self.cluster
         request = cluster.build_probe()
         metadata = [(WRITE_NUMBER_METADATA_KEY, "probe")]
-        if cluster.token:
-            # A replica raises its alarm only for the claim of a user.
-            metadata.append(("token", cluster.token))
         try:
             identity = await self._call_unchecked(context, _PROBE_METHOD, request, pb.ProbeResponse, metadata)
         except RequestError as error:
