@@ -13,3 +13,10 @@
 **Cost.** Such a read is evaluated twice. The response of a write cannot be built again, so it can still be dropped.
 
 **Test.** `TestBurstOfMediumReadsIsAnswered`.
+
+## Found in review
+
+By a tester (a model) that wrote none of the code:
+
+- **A paused worker's lists held up other workers' gets for 30 s.** A proxy's connection carries both, and the lists waited for their own streams' windows. A proxy's reads are no longer postponed. Its connection then still dropped those gets, by the rule of half the budget. A response that can be sent at once is now never dropped (`TestMediumReadsDoNotWaitBehindListsOfPausedWorker`).
+- **A burst of 20,000 gets of 1,200 bytes was partly refused,** because the waiting reads' budget was full. Such a read now replies at once, as before. The tester's case passes, and has no test here.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
@@ -111,4 +112,30 @@ func TestCacheFinishesListThatOutlastsHistory(t *testing.T) {
 		compactHistory()
 	}
 	t.Errorf("the cache has the status %+v after %v, expected it to be current", cache.GetStatus(), recoveryTimeout)
+}
+
+// The paused worker's responses stay in the replica's connection to the proxy until their transfer times out, after 30 s.
+func TestMediumReadsDoNotWaitBehindListsOfPausedWorker(t *testing.T) {
+	t.Parallel()
+	const listCount, keysPerList, getCount = 8, 7, 50
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit", "1GiB"}})
+	writer, proxy := c.NewClient(), c.StartProxy("--cores", "1")
+	for index := range listCount * keysPerList {
+		testutil.RequireResult(writer.Put(t.Context(), fmt.Sprint(index%listCount, "/", index), strings.Repeat("v", 1<<20)))(t)
+	}
+	testutil.RequireResult(writer.Put(t.Context(), "medium", strings.Repeat("v", 20_000)))(t)
+	downstream := &cluster.Backend{Address: proxy.ClientAddress}
+	healthy, paused := proxy.NewClient(), c.NewClient(cluster.StartBalancer(t, downstream))
+	testutil.RequireResult(paused.Get(t.Context(), "medium"))(t)
+	downstream.ResponseDelay.Store(int64(time.Minute))
+	for index := range listCount {
+		go func() { _, _ = paused.Get(t.Context(), fmt.Sprint(index, "/"), clientv3.WithPrefix()) }()
+	}
+	for range getCount {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		// etcd's client would repeat a read whose response was dropped.
+		testutil.RequireResult(pb.NewKVClient(healthy.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("medium")}))(t)
+		cancel()
+		time.Sleep(40 * time.Millisecond)
+	}
 }

@@ -7,7 +7,7 @@
 // served first.
 //
 //   - A proxy: It sends upstream only what is answered promptly. Further calls wait, and are refused if the excess
-//     lasts and they are below 8 KiB, when their deadline is near (5 s without one), or past 16,384 calls of one client
+//     lasts (from 8 KiB only at half of their deadline, or ahead of a smaller call of their client), when their deadline is near (5 s without one), or past 16,384 calls of one client
 //     or its share of the memory. Deletes, lease grants and revocations keep waiting, and so do all calls during an election.
 //   - A replica or proxy that is too slow for its direct clients, or behind a full link: It refuses KV calls and logins
 //     that have waited long; a login gets Unavailable. It also lowers the HTTP/2 stream limit of a slow connection that

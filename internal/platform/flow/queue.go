@@ -28,8 +28,8 @@ const (
 	maxLargeCost = 4 << 10
 	// maxClientRequestCount bounds the waiting requests of one client. Its share of the memory bounds their size.
 	maxClientRequestCount = 16 << 10
-	// While the queue is overloaded, a small request that has waited for overloadTimeout is refused. A large one waits until
-	// its deadline is near: a burst of those takes seconds to arrive, as a lasting excess does, and a retry would be sent in full.
+	// While the queue is overloaded, a small request that has waited for overloadTimeout is refused. A large one may use half
+	// of the time to its deadline, unless it holds up a small one: a burst of those takes seconds to arrive, as a lasting excess does.
 	overloadTimeout = 30 * time.Millisecond
 	// defaultTimeout bounds the wait of a request without a deadline.
 	defaultTimeout = 5 * time.Second
@@ -60,6 +60,8 @@ type client[Owner any] struct {
 	weight                    int
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
+	// smallCount is the number of waiting requests up to maxSmallCost.
+	smallCount int
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
 	finishTag         float64
 	isReady, isListed bool
@@ -139,7 +141,9 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 		q.releaseIdleClient(c)
 		return Refused
 	}
-	c.waiting = append(c.waiting, r)
+	if c.waiting = append(c.waiting, r); r.Cost <= maxSmallCost {
+		c.smallCount++
+	}
 	c.waitingCost += r.Cost
 	q.waitingCost += r.Cost
 	if !c.isListed {
@@ -266,9 +270,11 @@ func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
 }
 
 func (q *Queue[Owner]) isTooLate(now time.Duration, r *Request[Owner]) bool {
+	deadline := cmp.Or(r.Deadline, r.time+defaultTimeout)
+	mayWaitLonger := r.client.smallCount == 0 && now-r.time < deadline-now
 	// The next response, which frees a credit, may be half a round trip away.
 	return r.Class != ClassEssential &&
-		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || r.Cost <= maxSmallCost && q.detector.hasWaitedTooLong(now-r.time))
+		(now+q.window.expectedLatency*3/2 > deadline || !mayWaitLonger && q.detector.hasWaitedTooLong(now-r.time))
 }
 
 // TakeAll returns all waiting requests.
@@ -294,6 +300,9 @@ func (q *Queue[Owner]) removeWaiting(c *client[Owner], isNewest bool) (r *Reques
 		r, c.waiting[lastIndex], c.waiting = c.waiting[lastIndex], nil, c.waiting[:lastIndex]
 	} else {
 		r, c.waiting[0], c.waiting = c.waiting[0], nil, c.waiting[1:]
+	}
+	if r.Cost <= maxSmallCost {
+		c.smallCount--
 	}
 	c.waitingCost -= r.Cost
 	q.waitingCost -= r.Cost

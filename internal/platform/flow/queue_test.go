@@ -287,6 +287,27 @@ func TestLastingExcessOfLargeWritesKeepsGoodputAndDelaysNoLightWriter(t *testing
 	requireService(t, "light", light, 40, 200*time.Millisecond, false)
 }
 
+func TestLargeWritesInOverloadAreRefusedAheadOfSmallOneOfTheirClient(t *testing.T) {
+	var queue Queue[int]
+	queue.Initialize(1 << 20)
+	requests := make([]*Request[int], 10)
+	for index := range requests {
+		requests[index] = &Request[int]{Cost: 1000, Deadline: origin + time.Minute}
+		queue.AddRequest(origin, requests[index])
+	}
+	takeRefused := func(now time.Duration) []*Request[int] {
+		queue.hasResponse, queue.detector.responseTime, queue.detector.confirmationTime = true, now, now
+		return queue.TakeRefused(now)
+	}
+	if refused := takeRefused(origin + time.Second); len(refused) != 0 {
+		t.Fatalf("%d large requests were refused after 1 s, expected none", len(refused))
+	}
+	queue.AddRequest(origin+time.Second, &Request[int]{Cost: 1, Class: ClassEssential})
+	if refused := takeRefused(origin + 2*time.Second); !slices.Equal(refused, requests[1:]) {
+		t.Errorf("%d requests were refused, expected the %d that wait ahead of the small one", len(refused), len(requests)-1)
+	}
+}
+
 func TestGreedyWorkerDelaysNoOther(t *testing.T) {
 	for _, greedy := range []worker{{getRate: buildConstant(100_000.0)}, {concurrency: 10_000}, {concurrency: 32, cost: 1025}} {
 		m := newModel(1, 40_000)

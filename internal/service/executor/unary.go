@@ -102,22 +102,27 @@ func (b *readBatch) respondToUnaryRead(
 	b.value = fsm.ValueReference{}
 	responseBytes, largeReads := len(response)+len(value.Value), b.executor.largeReads
 	isMemoryScarce := responseBytes > largeread.MinWaitingResponseBytes && largeReads.IsMemoryScarce()
-	var backlog *rpc.ResponseBacklog
-	if isMemoryScarce {
-		backlog = rpc.FindResponseBacklog(r.call)
-	}
 	switch {
 	case err == fsm.ErrOverBudget, //nolint:errorlint // errors.Is compares status messages by reflection.
 		responseBytes > largeread.MaxCopiedResponseBytes && isMemoryScarce:
 		b.executor.startLargeRead(flushQueue, r.call, *options, r.kind, slices.Clone(r.Body))
-	case backlog != nil:
-		evaluate := b.executor.buildEvaluation(new(*options), r.kind, slices.Clone(r.Body))
-		largeReads.NewRead(r.call, r.call.IsAbandoned).StartAfterBacklog(flushQueue, r.call, backlog, len(r.Body), responseBytes, evaluate)
+	case isMemoryScarce && b.executor.tryPostponeRead(r, *options, responseBytes):
 	case err == nil && value.Value != nil:
 		r.call.ReplyVectored(flushQueue, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
 	default:
 		completeCall(flushQueue, r.call, response, err)
 	}
+}
+
+// tryPostponeRead makes r wait if its connection has a backlog of responses. A proxy paces its reads itself, and its
+// backlog may be that of one paused worker, which must not hold up the others.
+func (e *Executor) tryPostponeRead(r *read, options fsm.QueryOptions, responseBytes int) bool {
+	backlog := rpc.FindResponseBacklog(r.call)
+	if backlog == nil || r.call.HasMetadata(wire.ProxiedMetadataKey) {
+		return false
+	}
+	evaluate := e.buildEvaluation(&options, r.kind, slices.Clone(r.Body))
+	return e.largeReads.NewRead(r.call, r.call.IsAbandoned).TryStartAfterBacklog(r.call, backlog, len(r.Body), responseBytes, evaluate)
 }
 
 // buildEvaluation returns a read that can run beside the pollers. It keeps options and body.

@@ -190,13 +190,13 @@ func (r *Read) StartEvaluation(flushQueue *rpc.FlushQueue, call rpc.Call, reques
 	})
 }
 
-// StartAfterBacklog is StartEvaluation for a call whose response of about responseBytes would lengthen backlog.
-func (r *Read) StartAfterBacklog(
-	flushQueue *rpc.FlushQueue, call rpc.Call, backlog *rpc.ResponseBacklog, requestBytes, responseBytes int, evaluate fsm.Evaluation,
-) {
+// TryStartAfterBacklog is StartEvaluation for a call whose response of about responseBytes would lengthen backlog.
+// It returns false, and leaves call to the caller, if its client has too many reads that wait.
+func (r *Read) TryStartAfterBacklog(
+	call rpc.Call, backlog *rpc.ResponseBacklog, requestBytes, responseBytes int, evaluate fsm.Evaluation,
+) (isStarted bool) {
 	if r.waitingMemory.SetBytes(requestBytes+requestOverheadBytes) != nil {
-		call.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
-		return
+		return false
 	}
 	backlog.WaitForRoom(responseBytes, func(finishWait func()) {
 		r.startOnCore(func() {
@@ -208,6 +208,7 @@ func (r *Read) StartAfterBacklog(
 			}, r.answerCall(call, evaluate, r.sendResponse))
 		})
 	})
+	return true
 }
 
 // startOnCore calls run on a new goroutine once a core is assigned. Until then r holds only its request.

@@ -25,10 +25,12 @@ func (server *Server) isOutputFull() bool {
 }
 
 // shouldDropResponseLocked limits one connection to half of the budget, and to one waiting response once that is exhausted.
+// A response that need not wait is kept, because the backlog may be behind the windows of other streams, as of a proxy's paused worker.
 func (s *stream) shouldDropResponseLocked(responseBytes int, isServerFull bool) bool {
 	c := s.connection
 	return responseBytes > maxUndroppableResponseBytes &&
-		(c.pendingUnaryBytes >= c.server.outputBudget.GetLimitBytes()/2 || (isServerFull && c.pendingUnaryBytes > 0))
+		(c.pendingUnaryBytes >= c.server.outputBudget.GetLimitBytes()/2 || (isServerFull && c.pendingUnaryBytes > 0)) &&
+		(c.isWriteBlocked || messageHeaderBytes+responseBytes > min(s.getSendableBytesLocked(), s.getDirectOutputRoomLocked(responseBytes)))
 }
 
 // chargeOutputLocked brings a server's budget up to date. Output that the socket accepts at once never touches it.
