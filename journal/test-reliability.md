@@ -69,3 +69,7 @@ Its least quota is now 0.5, so it is stricter. Four runs then served 3,500 to 5,
 `TestLargeResponsesStreamThroughBothTiers` failed in the race suite on an Intel machine with Linux 7.3: a rack proxy had 328 MiB, and the limit is 288. It had 318 to 347 in all twelve runs there, and 318 to 338 before the changes for speed.
 Its live heap was at most 19 MB and its whole heap 88, as designed. An idle rack proxy of that build had 116 MiB. Why earlier machines stayed below the limit was not traced.
 A race build now deducts each proxy's memory from before the first request. The ordinary build, which `make test` runs, keeps the absolute limit.
+
+## A random interval in a unit test
+
+`TestApplyStartsNoSnapshotOfAHistoryAboveTheMemory` failed once in a whole run. Its setup took a periodic snapshot at an interval with a random part. In about 3% of the runs that fell on the last put, so no further snapshot was due. The setup now takes none, and the assertions are unchanged.

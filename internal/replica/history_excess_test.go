@@ -33,7 +33,8 @@ func TestSnapshotWaitsForTheCompactionOfAHistoryAboveTheMemory(t *testing.T) {
 
 func TestApplyStartsNoSnapshotOfAHistoryAboveTheMemory(t *testing.T) {
 	config := newTestConfig()
-	config.MaxStateBytes = 1 << 20
+	// A snapshot at the last put, as the random part of its interval can cause, would leave no log for the next.
+	config.MaxStateBytes, config.SnapshotLogBytes = 1<<20, 4*minExcessBytes
 	r := startReplica(t, config)
 	put := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 1<<20)}
 	for range minExcessBytes>>20 + 8 {

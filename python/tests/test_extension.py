@@ -50,4 +50,4 @@ def test_extension_after_break_does_not_extend_lock(
     break_time = time.monotonic()
     report_overload(client)
     assert holder.wait_until_ended(TIMEOUT)
-    assert holder.get_remaining_ttl() < break_time + TTL - time.monotonic()
+    assert time.monotonic() + holder.get_remaining_ttl() < break_time + TTL

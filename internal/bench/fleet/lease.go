@@ -116,6 +116,7 @@ func (l *lease) extendExpiry(sendTime time.Duration, grantedSeconds int64) {
 	}
 	if extension > 0 {
 		l.shard.extensionTime = l.shard.Now
+		l.shard.AddCount(report.Extensions, 1)
 	}
 	l.earliestExpiry = max(l.earliestExpiry, sendTime+l.shard.fleet.leaseTTL+extension)
 	l.latestExpiry = l.shard.Now + time.Duration(grantedSeconds)*time.Second

@@ -79,13 +79,15 @@ const (
 	LeasesUnrenewed
 	// LocksLost counts the try-locks of the fleet that ended while their live worker held them.
 	LocksLost
+	// Extensions counts the renewals that an overloaded cluster extended. Leases may expire later beside those.
+	Extensions
 	counterCount
 )
 
 var counterNames = [counterCount]string{
 	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "offered", "bulk_bytes", "refusals", "timeouts", "errors",
 	"dropped", "bulk_failures", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost", "leases_unrenewed",
-	"locks_lost",
+	"locks_lost", "extensions",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -79,6 +79,9 @@ func measureAvailableTime(writes []*Operation, startTime time.Duration, endRevis
 func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 	writes := listAvailabilityWrites(history)
 	for _, lease := range history.Leases {
+		if maxTTL := max(min(extensionFactor*lease.TTL, maxExtendedTTL), lease.TTL); lease.ExtendedUntil > lease.RenewalStart+maxTTL {
+			report("lease %+v was extended beyond %v", lease, maxTTL)
+		}
 		if lease.HasUnknownRenewal || changes[lease.Key] == nil {
 			continue
 		}

@@ -187,6 +187,12 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 			}
 		}},
 		{"late-expiry", "late deletion behind a proxy", func(h *History) { h.Leases[0].IsProxied = true; addWrites(h, 70, time.Millisecond) }},
+		{"late-expiry", "extension above its bound", func(h *History) { h.Leases[0].ExtendedUntil = 16*second + 1 }},
+		{"early-expiry", "deletion within an extension", func(h *History) { h.Leases[0].ExtendedUntil = 16 * second }},
+		{"late-expiry", "late deletion after an earlier overload", func(h *History) {
+			h.Leases = append(h.Leases, Lease{TTL: 2 * second, RenewalStart: 5 * second, FirstExtensionTime: second, ExtendedUntil: 11 * second})
+			addWrites(h, 50, time.Millisecond)
+		}},
 		{"live-leases", "lost lease", func(h *History) { h.Leases[0].IsLive, h.Leases[0].StopTime = true, 20*second }},
 		{"minority-refusal", "read without a lease", func(h *History) { h.Isolations[0].ReadGrace = 0 }},
 		{"minority-refusal", "renewal", func(h *History) { h.Operations[2].Kind = Renew }},
