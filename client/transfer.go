@@ -105,10 +105,12 @@ func (l *Lock) sendTransfer(ctx context.Context, s *Session, newLeaseID int64) (
 }
 
 // buildTransfer returns the command that moves the key from s to newLeaseID. It stores its response's revision.
+// The command must run under transferMutex.
 func (l *Lock) buildTransfer(s *Session, newLeaseID int64, revision *int64) commandFunc {
 	return func(ctx context.Context, stub coordinationpb.CoordinationClient, epoch uint64) error {
 		response, err := stub.Transfer(ctx, &coordinationpb.TransferRequest{
 			Key: []byte(l.id.key), Lease: s.leaseID, Epoch: epoch, Token: l.id.token, NewLease: newLeaseID,
+			KeepsHolder: l.ownSession != nil && l.ownSession.leaseID == newLeaseID && l.ownSession != s,
 		})
 		*revision = response.GetHeader().GetRevision()
 		return err

@@ -13,7 +13,7 @@ It does not restore the binding of a caller with TLS, whose certificate it canno
 
 **Rejected.** A binding that grows needs a new command, so it would not work before cluster version 6. A guard that starts before the wait has no token for the command's environment yet.
 
-**Cost.** With the flag, three more commits per lock or job: a lease, its binding and the move, which `locks --history` shows as a transfer. A kill between the move and the second binding still takes the TTL.
+**Cost.** With the flag, three more commits per lock or job: a lease, its binding and the move. A kill between the move and the second binding still takes the TTL.
 Each binding takes a page of tmpfs, which is rewritten at each repetition, and holds the caller's auth token, readable by the proxy's user. 15 cooperating processes can still take all bindings.
 
 **Tests.** `TestKilledWaiterOfReleaseAtExitLeavesQueue`, `TestKilledIdleWorkerOfReleaseAtExitLeavesQueue`, `TestExitAfterProxyRestartEndsLease`, `TestRestartedProxyRevokesOnlyLeasesOfExitedProcesses`, `TestOneProcessCannotUseAllBindingsOfProxy`.

@@ -1401,7 +1401,9 @@ type TransferRequest struct {
 	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Token int64                  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The caller needs the permission to renew it.
-	NewLease      int64 `protobuf:"varint,5,opt,name=new_lease,json=newLease,proto3" json:"new_lease,omitempty"`
+	NewLease int64 `protobuf:"varint,5,opt,name=new_lease,json=newLease,proto3" json:"new_lease,omitempty"`
+	// new_lease is another lease of the same holder. It has no effect, except that the lock's history shows no transfer.
+	KeepsHolder   bool `protobuf:"varint,6,opt,name=keeps_holder,json=keepsHolder,proto3" json:"keeps_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,6 +1471,13 @@ func (x *TransferRequest) GetNewLease() int64 {
 		return x.NewLease
 	}
 	return 0
+}
+
+func (x *TransferRequest) GetKeepsHolder() bool {
+	if x != nil {
+		return x.KeepsHolder
+	}
+	return false
 }
 
 type TransferResponse struct {
@@ -3602,13 +3611,14 @@ const file_api_coordinationpb_coordination_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\"F\n" +
 	"\x10ProclaimResponse\x122\n" +
-	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\"\x82\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\"\xa5\x01\n" +
 	"\x0fTransferRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x1b\n" +
-	"\tnew_lease\x18\x05 \x01(\x03R\bnewLease\"F\n" +
+	"\tnew_lease\x18\x05 \x01(\x03R\bnewLease\x12!\n" +
+	"\fkeeps_holder\x18\x06 \x01(\bR\vkeepsHolder\"F\n" +
 	"\x10TransferResponse\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.quorate.v1.ResponseHeaderR\x06header\"p\n" +
 	"\fBreakRequest\x12\x12\n" +

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"maps"
 
+	"google.golang.org/protobuf/proto"
+
+	"quorate/api/coordinationpb"
 	"quorate/internal/raft"
 	"quorate/internal/state/command"
 	"quorate/internal/state/fsm"
@@ -19,6 +22,8 @@ type Step struct {
 	Kind     command.Kind
 	UserName string
 	IsExpiry bool
+	// KeepsHolder is the field of a Transfer.
+	KeepsHolder bool
 }
 
 // Replayer applies committed entries outside a replica. After an error it accepts no further entry.
@@ -112,6 +117,10 @@ func (r *Replayer) applyCommands() error {
 		r.reader.decodeIfNeeded(r.Machine)
 		next := r.Machine.PeekDecoded()
 		step := Step{Kind: next.Kind, UserName: string(next.Name)}
+		if next.Kind == command.KindTransfer {
+			var request coordinationpb.TransferRequest
+			step.KeepsHolder = proto.Unmarshal(next.Request, &request) == nil && request.KeepsHolder
+		}
 		r.Machine.ApplyDecoded(1, nil)
 		r.finishStep(step)
 	}

@@ -102,9 +102,7 @@ func TestLockHistoryGivesEachHolderAndReason(t *testing.T) {
 	holder.Start()
 	holder.WaitForLog("started")
 	killed := testutil.RequireResult(client.Get(ctx, "job/", clientv3.WithFirstCreate()...))(t).Kvs[0]
-	// The key moves from the lease with which `lock` waits to one that is bound to its guard too.
-	expected = append(expected, tenure{Token: killed.CreateRevision, Owner: string(killed.Value), Reason: "transferred"},
-		tenure{Token: killed.CreateRevision, FormerOwner: string(killed.Value), Reason: "process exited"})
+	expected = append(expected, tenure{Token: killed.CreateRevision, Owner: string(killed.Value), Reason: "process exited"})
 	holder.SendSignal(syscall.SIGKILL)
 	cluster.WaitForKeyCount(t, client, "job", 0)
 	waitUntilArchived(t, c, location)

@@ -23,7 +23,7 @@ const (
 	EndExpired       EndReason = "expired"
 	EndBroken        EndReason = "broken"
 	EndProcessExited EndReason = "process exited"
-	// EndTransferred means that the same token continues on another lease.
+	// EndTransferred means that the same token continues on the lease of another holder.
 	EndTransferred EndReason = "transferred"
 	// EndNone marks a holder at the end of the archive.
 	EndNone EndReason = "held"
@@ -31,7 +31,8 @@ const (
 	EndUnknown EndReason = "unknown"
 )
 
-// Tenure is the time for which one key on one lease held a lock.
+// Tenure is the time for which one key on one lease held a lock. If its holder has moved the key to another lease of
+// its own, Lease is the last one.
 type Tenure struct {
 	Key      []byte
 	Token    int64
@@ -129,6 +130,9 @@ func (r *tenureRecorder) recordStep(step replica.Step) (continues bool) {
 		index := slices.IndexFunc(newHolders, func(holder fsm.Holder) bool {
 			return holder.CreateRevision == tenure.Token && bytes.Equal(holder.Key, tenure.Key)
 		})
+		if index >= 0 && step.KeepsHolder {
+			tenure.Lease = newHolders[index].Lease
+		}
 		if index < 0 || newHolders[index].Lease != tenure.Lease {
 			r.endTenure(tenure, step, index >= 0)
 			if index >= 0 && step.Kind == command.KindTransfer {

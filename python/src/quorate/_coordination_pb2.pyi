@@ -530,18 +530,20 @@ class SubmitResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[ResponseHeader, _Mapping]] = ..., duplicate_indexes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class TransferRequest(_message.Message):
-    __slots__ = ["epoch", "key", "lease", "new_lease", "token"]
+    __slots__ = ["epoch", "keeps_holder", "key", "lease", "new_lease", "token"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_HOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
     NEW_LEASE_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     epoch: int
+    keeps_holder: bool
     key: bytes
     lease: int
     new_lease: int
     token: int
-    def __init__(self, key: _Optional[bytes] = ..., lease: _Optional[int] = ..., epoch: _Optional[int] = ..., token: _Optional[int] = ..., new_lease: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., lease: _Optional[int] = ..., epoch: _Optional[int] = ..., token: _Optional[int] = ..., new_lease: _Optional[int] = ..., keeps_holder: bool = ...) -> None: ...
 
 class TransferResponse(_message.Message):
     __slots__ = ["header"]

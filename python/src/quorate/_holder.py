@@ -213,7 +213,7 @@ class Holder(Contender):
     async def _transfer_key(self, target: LockLease) -> None:
         source = self._lease
         self.send_time = min(self.send_time, target.send_time)
-        request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id)
+        request = coordination.TransferRequest(key=self.key, token=self.token, new_lease=target.id, keeps_holder=True)
         try:
             # A repeated Transfer is rejected if the first was applied, so the listing decides in every case.
             with contextlib.suppress(RequestError):
