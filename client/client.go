@@ -77,6 +77,7 @@ type Config struct {
 	ReleasesAtExit bool
 	// BindsSharedLeases is ReleasesAtExit for the leases with which locks wait, and which they keep until GetLease or
 	// BindToProcesses moves them to another. It is for a caller that calls one of those before it starts any work.
+	// Those calls then also move an adopted lock, so the caller may bind the session that waits for one.
 	BindsSharedLeases bool
 }
 

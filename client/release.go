@@ -82,6 +82,10 @@ func (l *Lock) runRelease(reportAnswer func()) {
 	c.mutex.Lock()
 	l.leaveSharedLeaseLocked()
 	c.mutex.Unlock()
+	// Only an adopted lock has no slot.
+	if l.slot == nil && l.sharedSession != l.ownSession {
+		l.releaseErr = errors.Join(l.releaseErr, l.sharedSession.Close())
+	}
 	close(l.released)
 }
 

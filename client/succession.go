@@ -136,7 +136,9 @@ func (s *Session) attachListedLock(
 	}
 	l := c.allocateLock(names, holders[0].Form)
 	l.attachLocked(s, keys)
-	l.ownSession = s
+	if !c.bindsSharedLeases {
+		l.ownSession = s
+	}
 	l.confirmedTime.Store(renewalSendTime)
 	l.recordEnrollmentLocked(enrollment{revision: listing.Header.GetRevision(), contender: holders[0]})
 	l.scheduleWatchLocked()

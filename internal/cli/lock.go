@@ -63,6 +63,7 @@ func newLockCommand() *cobra.Command {
 		if err := options.prepareProgram(command, program, arguments[len(names):]); err != nil {
 			return err
 		}
+		resources.bindsSuccessor = program.ReleasesAtExit
 		acquire := func(store *client.Client, ctx context.Context, _ string) (*client.Lock, error) {
 			return resources.acquireNames(ctx, store, names)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type resourceOptions struct {
 	takesAny  bool
 	adopts    bool
 	transfers bool
+	// bindsSuccessor ends the lease of a waiting --adopt with this process.
+	bindsSuccessor bool
 }
 
 func addResourceFlags(command *cobra.Command) *resourceOptions {
@@ -64,7 +67,7 @@ func (o *resourceOptions) checkFlags(command *cobra.Command) error {
 // acquireNames waits for names as the flags say.
 func (o *resourceOptions) acquireNames(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
 	if o.adopts {
-		return adoptLock(ctx, store, names)
+		return o.adoptLock(ctx, store, names)
 	}
 	if o.takesAny {
 		return store.LockAny(ctx, names...)
@@ -78,11 +81,11 @@ func (o *resourceOptions) acquireNames(ctx context.Context, store *client.Client
 }
 
 // adoptLock announces a lease as the successor of the first of names, and waits for a transfer of all of them.
-func adoptLock(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
+func (o *resourceOptions) adoptLock(ctx context.Context, store *client.Client, names []string) (*client.Lock, error) {
 	if slices.Contains(names, "") {
 		return nil, errors.New("the name is empty")
 	}
-	holder, err := waitAsSuccessor(ctx, store, names[0]+successorSuffix)
+	holder, err := o.waitAsSuccessor(ctx, store, names[0]+successorSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +107,7 @@ func adoptLock(ctx context.Context, store *client.Client, names []string) (*clie
 }
 
 // waitAsSuccessor announces a new lease in key after each outage or restore that has ended the former one's session.
-func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*client.Lock, error) {
+func (o *resourceOptions) waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*client.Lock, error) {
 	var leaseID clientv3.LeaseID
 	attemptAdoption := func() (*client.Lock, error) {
 		if leaseID != clientv3.NoLease {
@@ -120,6 +123,11 @@ func waitAsSuccessor(ctx context.Context, store *client.Client, key string) (*cl
 			return nil, err
 		}
 		leaseID = session.GetLease()
+		if o.bindsSuccessor {
+			if err := session.BindToProcesses(ctx, os.Getpid()); err != nil {
+				return nil, err
+			}
+		}
 		response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
 			Then(clientv3.OpPut(key, "", clientv3.WithLease(leaseID))).Commit()
 		if err != nil {

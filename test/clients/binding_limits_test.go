@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +45,49 @@ func TestKilledWaiterOfReleaseAtExitLeavesQueue(t *testing.T) {
 	newest := testutil.RequireResult(stock.Get(t.Context(), "job/", clientv3.WithLastCreate()...))(t).Kvs[0]
 	waiter.Kill()
 	requireLeaseEnd(t, stock, clientv3.LeaseID(newest.Lease))
+}
+
+func startBoundSuccessor(t *testing.T, stock *clientv3.Client, proxyAddress string) (*cluster.Process, clientv3.LeaseID) {
+	successor := cluster.NewProcess(t, "successor", "lock", "job", "--adopt", "--release-at-exit", "--pid-namespace=false",
+		"--ttl", "10m", "--endpoints", proxyAddress, "--", "sh", "-c", "echo started; exec sleep 90")
+	successor.Start()
+	cluster.WaitForKeyCount(t, stock, "job/successor", 1)
+	announcement := testutil.RequireResult(stock.Get(t.Context(), "job/successor"))(t).Kvs[0]
+	return successor, clientv3.LeaseID(announcement.Lease)
+}
+
+func TestKilledSuccessorOfReleaseAtExitEndsItsLease(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	_, address := startHostProxy(t, c)
+	stock := c.NewClient()
+	successor, leaseID := startBoundSuccessor(t, stock, address)
+	successor.Kill()
+	requireLeaseEnd(t, stock, leaseID)
+}
+
+// The lease with which the successor waits is not bound to its guard, so the lock must leave it before the work.
+func TestAdoptedLockOfReleaseAtExitOutlastsCommandUntilGuardExits(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	_, address := startHostProxy(t, c)
+	stock := c.NewClient()
+	holder := testutil.RequireResult(openLibrary(t, client.Config{Endpoints: c.GetEndpoints()}).Lock(t.Context(), "job"))(t)
+	successor, waitingLeaseID := startBoundSuccessor(t, stock, address)
+	testutil.RequireNoError(t, holder.Transfer(t.Context(), waitingLeaseID))
+	successor.WaitForLog("started")
+	guardID := findGuardID(t, successor.GetPID())
+	testutil.RequireNoError(t, syscall.Kill(guardID, syscall.SIGSTOP))
+	resumeGuard := sync.OnceFunc(func() { _ = syscall.Kill(guardID, syscall.SIGCONT) })
+	defer resumeGuard()
+	successor.SendSignal(syscall.SIGKILL)
+	requireLeaseEnd(t, stock, waitingLeaseID)
+	held := testutil.RequireResult(stock.Get(t.Context(), holder.Key))(t).Kvs
+	if len(held) != 1 {
+		t.Fatal("the lock has ended before the guard")
+	}
+	resumeGuard()
+	requireLeaseEnd(t, stock, clientv3.LeaseID(held[0].Lease))
 }
 
 func TestKilledIdleWorkerOfReleaseAtExitLeavesQueue(t *testing.T) {
