@@ -223,7 +223,7 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 		nextCluster.acceptID(id)
 	}
 	s.publishLink(next, nextCluster)
-	go s.members.followMembers(next)
+	go s.members.followMembers(next, s.requestSearch)
 	context.AfterFunc(next.ctx, func() { next.drainAndClose(ctx, max(silenceTimeout, s.getSearchDelay())) })
 	previous.cancel()
 }

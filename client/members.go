@@ -15,7 +15,8 @@ import (
 	"quorate/internal/wire"
 )
 
-// memberRetryInterval is the least time between two streams of one link.
+// memberRetryInterval spreads the searches of the idle clients of a replica that has stopped. It is also the least time
+// between the later attempts on one link.
 const memberRetryInterval = 5 * time.Second
 
 // memberRole identifies a member until its promotion, and after it.
@@ -40,15 +41,17 @@ type memberTracker struct {
 }
 
 // followMembers returns when the client leaves l, or its server turns out to have no members for it.
-func (m *memberTracker) followMembers(l *link) {
+// It calls requestSearch after the end of a stream, because an idle client has no request that would leave a broken link.
+func (m *memberTracker) followMembers(l *link, requestSearch func()) {
 	// Only a replica accepts numbered writes.
 	if !l.identity.Load().AcceptsWriteNumbers {
 		return
 	}
-	for m.receiveMembers(l) && !l.isBroken.Load() {
-		if !sleepUnlessDone(l.ctx, memberRetryInterval+rand.N(memberRetryInterval)) {
+	for minDelay := time.Duration(0); l.isBroken.Load() || m.receiveMembers(l); minDelay = memberRetryInterval {
+		if !sleepUnlessDone(l.ctx, minDelay+rand.N(memberRetryInterval)) {
 			return
 		}
+		requestSearch()
 	}
 }
 
@@ -66,7 +69,7 @@ func (m *memberTracker) receiveMembers(l *link) (shouldRetry bool) {
 	return status.Code(err) != codes.Unimplemented
 }
 
-// recordMembers takes a response from sourceAddress, and returns false if that is no member's address.
+// recordMembers takes a response from sourceAddress, and returns false if the client dials no member directly.
 func (m *memberTracker) recordMembers(sourceAddress string, members []*etcdserverpb.Member) bool {
 	addresses := map[memberRole]string{}
 	var listed []string
@@ -78,12 +81,12 @@ func (m *memberTracker) recordMembers(sourceAddress string, members []*etcdserve
 		addresses[memberRole{member.ID, member.IsLearner}] = address
 		listed = append(listed, address)
 	}
-	if !slices.Contains(listed, sourceAddress) {
-		// The replica may not have published its address yet.
-		return slices.Contains(listed, "")
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !slices.Contains(listed, sourceAddress) {
+		// The replica may not have published its address yet, or may have been removed.
+		return slices.Contains(listed, "") || m.initialAddresses != nil
+	}
 	if m.initialAddresses == nil {
 		m.initialAddresses = addresses
 	}

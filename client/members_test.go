@@ -1,10 +1,17 @@
 package client
 
 import (
+	"errors"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quorate/internal/testutil"
 )
 
 func buildMember(memberID uint64, isLearner bool, addresses ...string) *etcdserverpb.Member {
@@ -42,5 +49,37 @@ func TestSparesOfDepartedEndpointsComeLast(t *testing.T) {
 		if len(s.spares) != 2 || s.spares[0].address != address || s.spares[1].address != "a" {
 			t.Errorf("the first of %d spares is %q, expected %q and then the endpoint", len(s.spares), s.spares[0].address, address)
 		}
+	}
+}
+
+// The server reports a new member and its own removal, and ends the stream.
+func TestIdleClientFollowsMembersAfterItsReplicaHasLeft(t *testing.T) {
+	t.Parallel()
+	listener := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
+	address := listener.Addr().String()
+	members := []*etcdserverpb.Member{buildMember(1, false, address), buildMember(2, false, "joined")}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) (err error) {
+		for _, listed := range [][]*etcdserverpb.Member{members[:1], members, members[1:]} {
+			err = errors.Join(err, stream.SendMsg(&etcdserverpb.MemberListResponse{Members: listed}))
+		}
+		return err
+	}))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	l := testutil.RequireResult(newLink(address, insecure.NewCredentials()))(t)
+	defer l.channel.Close()
+	l.ctx = t.Context()
+	var identity serverIdentity
+	identity.AcceptsWriteNumbers = true
+	l.identity.Store(&identity)
+	s := &selector{searchRequests: make(chan struct{}, 1), members: memberTracker{endpoints: []string{address}}}
+	go s.members.followMembers(l, s.requestSearch)
+	select {
+	case <-s.searchRequests:
+	case <-time.After(time.Minute):
+		t.Fatal("the end of the stream has started no search")
+	}
+	if addresses := s.members.listAddresses(); !slices.Contains(addresses, "joined") {
+		t.Errorf("the search has the addresses %q, expected that of the joined member", addresses)
 	}
 }

@@ -323,6 +323,8 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [rebound-lease](rebound-lease.md) | `BindLease` had no effect on a lease whose ID was granted again |
 | [recovery-command-mistakes](recovery-command-mistakes.md) | Three mistakes of the recovery tools |
 | [release-at-exit-gaps](release-at-exit-gaps.md) | Release at exit missed waiters and a restarted proxy, and one process could take all bindings |
+| [history-false-transfer](history-false-transfer.md) | The history showed a transfer for each `lock --release-at-exit` |
+| [killed-successor](killed-successor.md) | A killed `lock --adopt --release-at-exit` received the lock |
 | [renewals-through-grpc-proxy](renewals-through-grpc-proxy.md) | Two holders, and lost healthy locks, behind etcd's grpc-proxy |
 | [repeated-enqueue](repeated-enqueue.md) | A repeated enqueue took its earlier guard for a grant |
 | [repeated-signal-after-interrupt](repeated-signal-after-interrupt.md) | After a Ctrl-C, a doubled SIGTERM ended `lock` without a release |
@@ -506,6 +508,7 @@ This directory records why Quorate is built as it is. Figures are those of the c
 | [mass-cancellation](mass-cancellation.md) | Canceling 50,000 calls ended a Go client's other locks |
 | [moved-group-member](moved-group-member.md) | A holder was not told that a key of its group had left its lease |
 | [moved-members](moved-members.md) | Direct clients lost their locks once all their endpoints had been replaced |
+| [idle-client-members](idle-client-members.md) | An idle client stopped learning members once its replica had restarted |
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
 | [package-barrier-reset](package-barrier-reset.md) | The packages' barrier calls did not follow a reset |
 | [package-fence-after-transfer](package-fence-after-transfer.md) | The packages' former holder wrote after a transfer |

@@ -5,7 +5,7 @@ from __future__ import annotations
 import subprocess
 import tempfile
 
-from conftest import TIMEOUT, Deployment, find_free_address
+from conftest import TIMEOUT, Deployment, find_free_address, wait_until
 
 import quorate
 
@@ -37,3 +37,20 @@ def test_lock_outlasts_replacement_of_all_endpoints(deployment: Deployment) -> N
             del peers[name], addresses[name]
         client.put_key("key", "value")
         lock.commit_operations()
+
+
+def test_idle_client_follows_members_after_its_replica_has_left(deployment: Deployment) -> None:
+    peers = {name: find_free_address() for name in ("n1", "n2", "n3")}
+    addresses = {name: find_free_address() for name in peers}
+    replicas = {name: start_member(deployment, name, addresses[name], peers) for name in peers}
+    with quorate.Client(addresses["n1"], request_timeout=TIMEOUT) as client:
+        client.put_key("key", "value")
+        members = client._connection.selector.members
+        wait_until(lambda: bool(members._initial_addresses))
+        deployment.restart_replica(replicas["n1"])
+        peers["n4"] = find_free_address()
+        new_address = find_free_address()
+        start_member(deployment, "n4", new_address, peers)
+        flags = f"--endpoints {','.join(addresses.values())} --timeout {TIMEOUT}s"
+        deployment.run_program(f"quorate member add n4 {peers['n4']} {flags}")
+        wait_until(lambda: new_address in members.joined_addresses)

@@ -288,7 +288,7 @@ class Selector:
         self.last_failure = "no endpoint has answered"
         previous.use_context.cancel(RequestError("UNAVAILABLE", "the client has left the endpoint"))
         self._context.start_task(self._drain_link(previous))
-        self._context.start_task(self.members.follow_members(link))
+        self._context.start_task(self.members.follow_members(link, self.request_search))
 
     async def _drain_link(self, link: Link) -> None:
         """Let the requests finish unless the server is silent, because a canceled write has an unknown outcome."""

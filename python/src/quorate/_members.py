@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from . import _etcd_pb2 as pb
 from ._context import jitter
@@ -28,21 +28,29 @@ class MemberTracker:
         remaining = [address for address in self._endpoints if address not in self.departed_addresses]
         return [*remaining, *self.joined_addresses] or self._endpoints
 
-    async def follow_members(self, link: Link) -> None:
-        """Return when the client leaves link, or its server turns out to have no members for it."""
+    async def follow_members(self, link: Link, request_search: Callable[[], None]) -> None:
+        """Return when the client leaves link, or its server turns out to have no members for it.
+
+        Call request_search after the end of a stream, since an idle client has no request that would leave the link.
+        """
         # Only a replica accepts numbered writes.
-        should_retry = bool(link.identity and link.identity.accepts_write_numbers)
-        while should_retry and not link.is_broken:
-            should_retry = await link.receive_members(
-                lambda response: self._record_members(link.address, response.members)
-            ) and await link.use_context.sleep_unless_ended(_RETRY_INTERVAL * jitter.uniform(1, 2))
+        if not (link.identity and link.identity.accepts_write_numbers):
+            return
+        min_delay = 0.0
+        while link.is_broken or await link.receive_members(
+            lambda response: self._record_members(link.address, response.members)
+        ):
+            if not await link.use_context.sleep_unless_ended(min_delay + jitter.uniform(0, _RETRY_INTERVAL)):
+                return
+            request_search()
+            min_delay = _RETRY_INTERVAL
 
     def _record_members(self, source_address: str, members: Sequence[pb.Member]) -> bool:
-        """Return False if source_address is no member's address."""
+        """Return False if the client dials no member directly."""
         addresses = {(member.id, member.is_learner): member.client_address for member in members}
         if source_address not in addresses.values():
-            # The replica may not have published its address yet.
-            return "" in addresses.values()
+            # The replica may not have published its address yet, or may have been removed.
+            return "" in addresses.values() or bool(self._initial_addresses)
         initial = self._initial_addresses = self._initial_addresses or addresses
         initial.update({role: address for role, address in addresses.items() if initial.get(role) == ""})
         changed = {address for role, address in addresses.items() if address and address != initial.get(role)}
