@@ -66,8 +66,14 @@ func TestEvidenceOfDataLossOutlastsCrashesUntilVerification(t *testing.T) {
 				}
 
 				s.network.healLinks()
+				// The peers rely on a message, which could precede the status.
+				isAnnounced := false
+				s.filter = func(m *raft.Message) linkAction {
+					isAnnounced = isAnnounced || m.From == target.id && m.IsVerified
+					return actionDeliver
+				}
 				target.startProcess()
-				s.waitUntil("verification", target.replica.IsVerified)
+				s.waitUntil("verification", func() bool { return isAnnounced || target.replica.IsVerified() })
 				target.rebootMachine()
 				target.trustDisk()
 			})
