@@ -10,4 +10,4 @@
 
 **Cost.** Three more commits per adoption with the flag.
 
-**Tests.** `TestKilledSuccessorOfReleaseAtExitEndsItsLease`, `TestAdoptedLockOfReleaseAtExitOutlastsCommandUntilGuardExits`.
+**Tests.** `TestKilledSuccessorOfReleaseAtExitEndsItsLease`, `TestAdoptedLockOfReleaseAtExitMovesBeforeItsWork`.

@@ -1,7 +1,6 @@
 package clients
 
 import (
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -67,7 +66,7 @@ func TestKilledSuccessorOfReleaseAtExitEndsItsLease(t *testing.T) {
 }
 
 // The lease with which the successor waits is not bound to its guard, so the lock must leave it before the work.
-func TestAdoptedLockOfReleaseAtExitOutlastsCommandUntilGuardExits(t *testing.T) {
+func TestAdoptedLockOfReleaseAtExitMovesBeforeItsWork(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	_, address := startHostProxy(t, c)
@@ -76,17 +75,12 @@ func TestAdoptedLockOfReleaseAtExitOutlastsCommandUntilGuardExits(t *testing.T) 
 	successor, waitingLeaseID := startBoundSuccessor(t, stock, address)
 	testutil.RequireNoError(t, holder.Transfer(t.Context(), waitingLeaseID))
 	successor.WaitForLog("started")
-	guardID := findGuardID(t, successor.GetPID())
-	testutil.RequireNoError(t, syscall.Kill(guardID, syscall.SIGSTOP))
-	resumeGuard := sync.OnceFunc(func() { _ = syscall.Kill(guardID, syscall.SIGCONT) })
-	defer resumeGuard()
+	held := testutil.RequireResult(stock.Get(t.Context(), holder.Key))(t).Kvs
+	if len(held) != 1 || held[0].Lease == int64(waitingLeaseID) {
+		t.Fatalf("the lock's keys are %v, expected one with another lease than %d", held, waitingLeaseID)
+	}
 	successor.SendSignal(syscall.SIGKILL)
 	requireLeaseEnd(t, stock, waitingLeaseID)
-	held := testutil.RequireResult(stock.Get(t.Context(), holder.Key))(t).Kvs
-	if len(held) != 1 {
-		t.Fatal("the lock has ended before the guard")
-	}
-	resumeGuard()
 	requireLeaseEnd(t, stock, clientv3.LeaseID(held[0].Lease))
 }
 
