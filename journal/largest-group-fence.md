@@ -11,4 +11,4 @@ Before version 6 the error stays, and names the flag. The packages' `Commit` tak
 
 **Cost.** One more request for such a write.
 
-**Test.** `TestConditionalPutSucceedsUnderLargestLockGroup`.
+**Tests.** `TestConditionalPutSucceedsUnderLargestLockGroup`, `TestPutUnderLargestLockGroupFailsAfterLossOfOmittedMember`, `TestPutComparesWholeLockGroupUntilFinalization`.
