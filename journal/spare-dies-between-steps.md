@@ -10,11 +10,13 @@
 
 **Found on the way.** The exhaustive search showed an operator's removal between the steps, which left one voter. The leader now refuses that while a spare's promotion is pending.
 
-**Cost.** If the spare dies between the steps, the cluster has two voters until it returns or the operator adds a member. The former voter's return no longer helps, because it has been removed.
+**Cost.** If the spare dies between the steps, the cluster has two voters until it returns, another spare replaces it, or the operator adds a member. The former voter's return no longer helps, because it has been removed.
+
+**A second spare never filled in,** as a tester (a model) saw by reading: the leader looked only for silent voters, and the dead spare was a learner. It now replaces a silent spare whose promotion is pending, after the same delay. Removing that learner changes no quorum.
 
 **What remains.** Five voters with two dead ones must promote first, and `member replace` always does. Both need the new member between their steps: `TestKnownIssueSpareThatDiesBesideTwoDeadVotersEndsQuorum`.
 
-**Tests.** `TestSpareThatDiesBetweenStepsLeavesQuorum` and `TestSpareThatDiesAsVoterLeavesQuorum`.
+**Tests.** `TestSpareThatDiesBetweenStepsLeavesQuorum`, `TestSecondSpareReplacesSpareThatDiedBetweenSteps` and `TestSpareThatDiesAsVoterLeavesQuorum`.
 
 **The two late recoveries stay open.** `TestKnownIssueClusterWithSparesRecoversLate` and `TestKnownIssueMemberWithSmallWindowCatchesUpLate` are single seeds whose [causes](simulator.md#liveness-reports-beyond-the-first-2000-seeds) are a window of 1,000 bytes and frames that outlast their process. No fix was tried: a larger window would lift the bound on a follower's memory.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The status, and with it readiness, waits for that write. The protocol is unchanged: the leader's own entries count only after the same write.
 
-Two disks that are both still unverified remain a lost majority.
+**What remains.** Only the report moved, as a tester (a model) noticed. A power loss between the election and that write still leaves the member empty, and two such disks are a lost majority. No fix was tried.
 
 **Cost.** Such a leader, including the first of a new cluster, serves one sync later.
 
-**Test.** `TestRecoveredMemberDoesNotCountAsEmptyAfterPowerLoss`.
+**Test.** `TestRecoveredMemberDoesNotCountAsEmptyAfterPowerLoss`. Open: `TestKnownIssueRecoveredMemberCountsAsEmptyAfterPowerLoss`.

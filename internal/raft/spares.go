@@ -14,6 +14,7 @@ import (
 //
 // A promotion to an odd number requires every voter to be healthy, so an even number must remove first, and five voters
 // with two dead ones must promote first. Three voters can do either, and remove first so that no quorum needs the spare.
+// A spare that dies before its promotion is replaced like a voter, by a removal first.
 
 // ErrUpgradeInProgress is the Replacement.Obstacle while SetUpgrading is in effect.
 const ErrUpgradeInProgress ChangeError = "an upgrade is not finalized"
@@ -89,7 +90,7 @@ func (n *Node) planReplacement() Replacement {
 		for voterIndex := range membership {
 			voter := &membership[voterIndex]
 			silence := n.getVoterSilence(voter.ID)
-			if voter.IsLearner || silence < n.getTimeScale() {
+			if voter.IsLearner && !isPendingSpare(*voter) || silence < n.getTimeScale() {
 				continue
 			}
 			rank := 0
@@ -118,7 +119,7 @@ func (n *Node) decideReplacementStep(replacement Replacement, minMatchIndex uint
 	voter, _ := current.FindMember(replacement.VoterID)
 	isFirstStep := !current.IsVoter(replacement.SpareID)
 	change := MembershipChange{Kind: ChangeRemove, Member: voter, MinMatchIndex: minMatchIndex}
-	if voterCount := current.CountVoters(); isFirstStep && voterCount%2 == 1 && voterCount != 3 {
+	if voterCount := current.CountVoters(); isFirstStep && !voter.IsLearner && voterCount%2 == 1 && voterCount != 3 {
 		change.Kind = ChangePromote
 		change.Member = Member{ID: replacement.SpareID}
 	}

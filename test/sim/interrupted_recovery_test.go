@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 )
 
 // If the promotion came first, there would be four voters, of which two are then dead.
@@ -23,8 +25,45 @@ func TestSpareThatDiesBetweenStepsLeavesQuorum(t *testing.T) {
 	})
 }
 
-// The first member has the whole log, and loses power as soon as it reports that it is verified.
+func TestSecondSpareReplacesSpareThatDiedBetweenSteps(t *testing.T) {
+	for _, voterCount := range []int{3, 4, 6} {
+		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
+			runSpareScenario(t, voterCount, func(s *scenario, nodes []*node) {
+				first := s.addSpare()
+				isPending := func() bool { return slices.ContainsFunc(nodes[0].replica.SummarizeLog().Membership, isReplacing) }
+				nodes[1].killProcess()
+				// The second step waits for the commit of the first.
+				s.setFilter(actionDrop, func(m *raft.Message) bool { return m.To == nodes[0].id && isPending() })
+				s.waitUntil("the removal", isPending)
+				first.killProcess()
+				s.runFor(s.config.electionTimeout / 2)
+				s.filter = nil
+				s.runFor(time.Second)
+				if s.checker.membership.IsVoter(first.id) {
+					t.Fatal("the first spare was promoted before its death")
+				}
+				s.waitForReplacement(first, s.addSpare())
+				if actual := s.checker.membership.CountVoters(); actual != voterCount {
+					t.Errorf("the cluster has %d voters, expected %d", actual, voterCount)
+				}
+			})
+		})
+	}
+}
+
+// The member loses power as soon as it reports that it is verified.
 func TestRecoveredMemberDoesNotCountAsEmptyAfterPowerLoss(t *testing.T) {
+	runRecoveryWithPowerLoss(t, func(n *node) bool { return n.replica.IsVerified() })
+}
+
+// The member has not yet saved that its disk is no longer empty.
+func TestKnownIssueRecoveredMemberCountsAsEmptyAfterPowerLoss(t *testing.T) {
+	testutil.ExpectFailure(t)
+	runRecoveryWithPowerLoss(t, (*node).isLeader)
+}
+
+// runRecoveryWithPowerLoss elects a rebuilt member that has the whole log, which loses power as soon as losesPower holds.
+func runRecoveryWithPowerLoss(t *testing.T, losesPower func(*node) bool) {
 	t.Parallel()
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		intact, secondErased, firstErased := nodes[0], nodes[1], nodes[2]
@@ -43,7 +82,7 @@ func TestRecoveredMemberDoesNotCountAsEmptyAfterPowerLoss(t *testing.T) {
 			return actionDeliver
 		}
 		s.electLeader(firstErased)
-		s.waitUntil("the verification", firstErased.replica.IsVerified)
+		s.waitUntil("the time of the power loss", func() bool { return losesPower(firstErased) })
 		s.filter = nil
 		firstErased.minSyncDelay = 0
 		firstErased.rebootMachine()
