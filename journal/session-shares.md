@@ -28,3 +28,6 @@ A user with more than a third of a pool can lose sessions to two others.
 
 **Tests.** `TestOneUserCannotTakeAllWriteSessionsOfClients`, `TestTwoUsersCannotTakeAllWriteSessionsOfProxies`, `TestFullPoolIsDividedEvenlyAmongUsers`,
 `TestUserAtLimitReplacesOnlyOwnIdleClientSessions`, `TestEvictedProxySessionRefusesAllCopiesOfItsWrites`, `TestGreedyUsersLeaveRoomForOutcomesOfOthers`.
+
+**Unknown outcomes in a full pool.** A tester (a model) kept the pool full without a fault, and 3 of 168,000 puts returned "the write's session has ended". It was not reproduced.
+By reading, the Go package returns that only if an earlier copy had no answer, as when it leaves a slow replica, and the session was evicted before the next copy. The outcome is then truly unknown, and the error says so.
