@@ -27,4 +27,4 @@ A lock's guard, the key `NAME`, is attached without a check of the owner.
 **Cost.** 8 bytes per owned lease, in memory and in a snapshot, and one more memory read for a leased put or a lock command of a user other than root. That was not measured.
 A program in which one user grants leases for another with further permissions must give the first user those permissions too.
 
-**Tests.** `TestOtherUserCannotEndLeaseWithoutKeys`, `TestUnrelatedUserCannotUseLeaseWithoutKeys`, `TestOtherUserAttachesOnlyKeysThatOwnerMayWrite`, `TestLeasesStayUsableByOtherUsers`, `TestSharesWritableKeyMatchesCanWrite`.
+**Tests.** The comparison with etcd, `TestAuth`, now predicts this one refusal from etcd's state, and requires it. `TestOtherUserCannotEndLeaseWithoutKeys`, `TestUnrelatedUserCannotUseLeaseWithoutKeys`, `TestOtherUserAttachesOnlyKeysThatOwnerMayWrite`, `TestLeasesStayUsableByOtherUsers`, `TestSharesWritableKeyMatchesCanWrite`.

@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +19,9 @@ import (
 // the limit before a sort without a sort order, so it gets an equivalent request without those options.
 func (c *comparison) invokeEtcd(next call) (proto.Message, error) {
 	request := next.request
+	if revocation, isRevocation := request.(*pb.LeaseRevokeRequest); isRevocation && c.isLeaseProtected(revocation.ID) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
 	next.request = proto.Clone(request)
 	visitRanges(next.request, nil, func(read *pb.RangeRequest, _ *pb.RangeResponse) {
 		read.KeysOnly = false
@@ -33,6 +38,27 @@ func (c *comparison) invokeEtcd(next call) (proto.Message, error) {
 		}
 	})
 	return response, err
+}
+
+// isLeaseProtected decides by etcd's state whether the caller may not revoke a lease, although etcd would let it.
+// That is so for an empty lease of root, if the caller may write no key.
+func (c *comparison) isLeaseProtected(leaseID int64) bool {
+	if c.user == "" || c.user == "root" || c.leaseOwners[leaseID] != "root" {
+		return false
+	}
+	ctx, auth := c.etcd.addToken(c.t.Context(), "root"), pb.NewAuthClient(c.etcd.conn)
+	request := &pb.LeaseTimeToLiveRequest{ID: leaseID, Keys: true}
+	if lease := testutil.RequireResult(pb.NewLeaseClient(c.etcd.conn).LeaseTimeToLive(ctx, request))(c.t); lease.TTL < 0 || len(lease.Keys) > 0 {
+		return false
+	}
+	for _, role := range testutil.RequireResult(auth.UserGet(ctx, &pb.AuthUserGetRequest{Name: c.user}))(c.t).Roles {
+		for _, permission := range testutil.RequireResult(auth.RoleGet(ctx, &pb.AuthRoleGetRequest{Role: role}))(c.t).Perm {
+			if permission.PermType != authpb.Permission_READ {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // visitRanges calls visit for each range in request, with its part of response, or nil if it was not executed.

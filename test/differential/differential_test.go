@@ -49,6 +49,8 @@ type comparison struct {
 	watches         []*watchPair
 	// rewriteRevisions holds the revisions whose transaction may have changed one key twice.
 	rewriteRevisions []int64
+	// leaseOwners holds the user of the latest grant of each lease ID.
+	leaseOwners map[int64]string
 	// outcomeCounts shows what the random requests have covered.
 	outcomeCounts map[string]int
 }
@@ -58,6 +60,7 @@ func startComparison(t *testing.T) *comparison {
 	c := &comparison{
 		t: t, generator: &generator{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1}, outcomeCounts: map[string]int{},
 		etcd: server{conn: startEtcd(t), tokens: map[string]string{}}, quorate: server{tokens: map[string]string{}},
+		leaseOwners: map[int64]string{},
 	}
 	replicas := cluster.Start(t, cluster.Options{})
 	// A proxy of one replica cannot move to another that lags, which would change serializable reads.
@@ -149,6 +152,8 @@ func (c *comparison) compareCall(next call) {
 	case *pb.AuthenticateRequest:
 		c.etcd.tokens[request.Name] = expected.(*pb.AuthenticateResponse).Token
 		c.quorate.tokens[request.Name] = actual.(*pb.AuthenticateResponse).Token
+	case *pb.LeaseGrantRequest:
+		c.leaseOwners[request.ID] = c.user
 	case *pb.CompactionRequest:
 		c.compactRevision = request.Revision
 	case *pb.TxnRequest:
