@@ -12,6 +12,6 @@ The second had the same fault: a caller that saw its grant on another connection
 **Why they cannot be made safe.** `Wait` could refuse such a key, or detach it from its call. But `Leader`, `Observe`, a read and a watch also show the grant, and none of them says who asks. The cluster receives the same requests whether the caller or a bystander has read the key.
 A notice as in `Break` reaches only callers that watch their keys, which etcd's clients do not.
 
-**What remains, by reading.** As in 0.5 and in etcd, a call that fails *before* its server has sent the success deletes its key even if that has been granted meanwhile. A read can show the grant until that deletion commits. So the manual says to call again or to revoke after an error.
+**What remains.** As in 0.5 and in etcd, a call that fails *before* its server has sent the success deletes its key even if that has been granted meanwhile. A read can show the grant until that deletion commits. A second tester showed that a paused replica makes that time arbitrarily long (`TestKnownIssuePausedReplicaDeletesConfirmedKeyOfFailedLockCall`). No fix was tried: keeping a granted key would block the lock after every timeout that crosses a grant.
 
 **Tests.** `TestRestartKeepsConfirmedKeyOfFailedLockCall`, `TestCancellationAfterSuccessKeepsConfirmedKey`.

@@ -24,3 +24,7 @@ It cannot choose one itself, because it does not know how many revisions the ear
 **Cost.** After a drill with a `--revision` above the clock, each restore of that source needs the flag.
 
 **Test.** archive: `TestRestoreRefusesRevisionBelowEarlierOneOfItsSource`, `TestRestoreRefusesRevisionBelowEarlierOneOfItsDataDirectory`.
+
+## The record hung a promotion
+
+**Found by** rerunning the case of a blocked mount. Reading the attribute of a lost file server blocked for ever, so `standby promote` never returned. Each call now has 5 s, after which that path counts as having no record (`TestRestoreRecordOutlastsBlockedMount`).

@@ -22,3 +22,5 @@
 
 Seed 200001201 has since come to pass, also without this change. Seeds 200004624 and 200001270 fail with and without it, with a late new member and the same window, so the test now has the first of them too.
 Of 2,500 seeds with spares, only the known 1000000000805 failed, and none of the first 2,000 without spares.
+
+**An extra voter,** found by a tester (a model) that wrote none of the code. If the operator adds a voter beside a dead pending spare, a second spare still replaces that one, and is promoted (`TestKnownIssueSpareIsPromotedBesideAddedVoter`). No fix was tried. The second spare's rule stays, because two voters are worse than four.

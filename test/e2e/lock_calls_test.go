@@ -225,3 +225,31 @@ func TestMutexDoesNotDeadlockWithWaiterOfAcquireAny(t *testing.T) {
 	testutil.RequireNoError(t, mutex.Unlock(ctx))
 	testutil.RequireResult(coordination.Wait(ctx, &coordinationpb.WaitRequest{Key: waiter.Key, Token: waiter.Token}))(t)
 }
+
+// The call's server learns of the cancellation only after the grant. See journal/confirmed-lock-deleted.md.
+func TestKnownIssuePausedReplicaDeletesConfirmedKeyOfFailedLockCall(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 3})
+	leader := c.WaitForLeader()
+	server := c.ListReplicasExcept(leader)[0]
+	client, waiter := leader.NewClient(), server.NewClient()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	holderLeaseID, result := startWaitingCall(ctx, t, client, waiter)
+	lastLeaseID := grantLongLease(t, client)
+	go func() { _ = callLock(ctx, waiter, lastLeaseID) }()
+	cluster.WaitForKeyCount(t, client, "job/", 3)
+	server.Pause()
+	if cancel(); <-result == nil {
+		t.Fatal("the Lock call succeeded beside a holder")
+	}
+	testutil.RequireResult(client.Revoke(t.Context(), holderLeaseID))(t)
+	confirmedKey := confirmGrant(t, client)
+	server.Resume()
+	cluster.WaitForKeyCount(t, client, fmt.Sprintf("job/%x", lastLeaseID), 0)
+	testutil.RequireResult(waiter.Put(t.Context(), "barrier", ""))(t)
+	if testutil.RequireResult(client.Get(t.Context(), confirmedKey))(t).Count == 0 {
+		t.Errorf("the resumed replica has deleted %s, whose grant Wait had confirmed", confirmedKey)
+	}
+}

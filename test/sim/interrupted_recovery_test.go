@@ -51,6 +51,27 @@ func TestSecondSpareReplacesSpareThatDiedBetweenSteps(t *testing.T) {
 	}
 }
 
+func TestKnownIssueSpareIsPromotedBesideAddedVoter(t *testing.T) {
+	testutil.ExpectFailure(t)
+	const voterCount = 3
+	runSpareScenario(t, voterCount, func(s *scenario, nodes []*node) {
+		first := s.addSpare()
+		isPending := func() bool { return slices.ContainsFunc(nodes[0].replica.SummarizeLog().Membership, isReplacing) }
+		nodes[1].killProcess()
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.To == nodes[0].id && isPending() })
+		s.waitUntil("the removal", isPending)
+		first.killProcess()
+		s.runFor(s.config.electionTimeout / 2)
+		s.filter = nil
+		s.runFor(time.Second)
+		s.promoteLearner(s.findLeader(), s.addLearner(s.findLeader()))
+		s.addSpare()
+		if s.runFor(3 * testSpareDelay); s.checker.membership.CountVoters() != voterCount {
+			t.Errorf("the cluster has %d voters, expected %d", s.checker.membership.CountVoters(), voterCount)
+		}
+	})
+}
+
 // The member loses power as soon as it reports that it is verified.
 func TestRecoveredMemberDoesNotCountAsEmptyAfterPowerLoss(t *testing.T) {
 	runRecoveryWithPowerLoss(t, func(n *node) bool { return n.replica.IsVerified() })

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,6 +11,32 @@ import (
 // restoredRevisionAttribute is the extended attribute of a backup, data directory or directory archive that holds the
 // highest revision at which a cluster was started from it or in it. It changes neither the content nor the modification time.
 const restoredRevisionAttribute = "user.quorate.restored_revision"
+
+// attributeTimeout ends the wait for a mount whose server is lost, as that of the archive can be at a promotion.
+const attributeTimeout = 5 * time.Second
+
+// runWithTimeout abandons call after attributeTimeout.
+func runWithTimeout(call func() int64) (result int64, isFinished bool) {
+	results := make(chan int64, 1)
+	go func() { results <- call() }()
+	select {
+	case result = <-results:
+		return result, true
+	case <-time.After(attributeTimeout):
+		return 0, false
+	}
+}
+
+// readRestoredRevision returns 0 for a path without a record.
+func readRestoredRevision(path string) int64 {
+	value := make([]byte, len(strconv.Itoa(maxRevision)))
+	size, err := unix.Getxattr(path, restoredRevisionAttribute, value)
+	if err != nil {
+		return 0
+	}
+	revision, _ := strconv.ParseInt(string(value[:size]), 10, 64)
+	return revision
+}
 
 // RestoreRecord orders the restores of one source, or into one directory, where the clocks do not. A copy may lack the record.
 type RestoreRecord struct {
@@ -21,13 +48,17 @@ type RestoreRecord struct {
 
 // ReadRestoreRecord must precede the reading of the clock for ResolveRevision. A path may have no record, or be no file.
 func ReadRestoreRecord(paths ...string) RestoreRecord {
-	record, value := RestoreRecord{paths: paths}, make([]byte, len(strconv.Itoa(maxRevision)))
+	return collectRestoreRecord(paths, readRestoredRevision)
+}
+
+func collectRestoreRecord(paths []string, readRevision func(path string) int64) RestoreRecord {
+	var record RestoreRecord
 	for _, path := range paths {
-		size, err := unix.Getxattr(path, restoredRevisionAttribute, value)
-		if err != nil {
+		revision, isFinished := runWithTimeout(func() int64 { return readRevision(path) })
+		if !isFinished {
 			continue
 		}
-		if revision, _ := strconv.ParseInt(string(value[:size]), 10, 64); revision > record.revision {
+		if record.paths = append(record.paths, path); revision > record.revision {
 			record.revision = revision
 			record.highestPath = path
 		}
@@ -47,8 +78,11 @@ func (r RestoreRecord) checkRevision(revision int64) error {
 // SaveRevision records revision at each path that is writable and has extended attributes. A restore must not depend on either.
 func (r RestoreRecord) SaveRevision(revision int64) {
 	for _, path := range r.paths {
-		if revision > ReadRestoreRecord(path).revision {
-			_ = unix.Setxattr(path, restoredRevisionAttribute, strconv.AppendInt(nil, revision, 10), 0)
-		}
+		runWithTimeout(func() int64 {
+			if revision > readRestoredRevision(path) {
+				_ = unix.Setxattr(path, restoredRevisionAttribute, strconv.AppendInt(nil, revision, 10), 0)
+			}
+			return revision
+		})
 	}
 }
