@@ -12,4 +12,6 @@
 
 **Cost.** It reads the closure of a private callback of asyncio, and was tested on Python 3.11 only. It does not know a step that the application has stopped awaiting, as by its own timeout, or one that a child of `wait_for` or a `TaskGroup` starts in the loop iteration before the cancellation reaches it.
 
-**Tests.** `test_release_after_break_waits_for_executor_step`, `test_wait_for_executor_step_ends_with_exclusive_time`.
+**Two gaps,** found by a second tester. Before Python 3.12, only the frame of `wait_for` refers to a future that is no task, so the search now reads it there. And only the first scope to cancel found the steps, so a nested lock of the same task was released at once. All scopes of the task now get them, an intact one waits for at most its lease's remaining time, and no repeated cancellation interrupts that wait. A first cancellation by another scope still does.
+
+**Tests.** `test_release_of_nested_lock_waits_for_executor_step`, `test_release_after_break_waits_for_executor_step`, `test_wait_for_executor_step_ends_with_exclusive_time`.

@@ -10,4 +10,6 @@
 
 **Cost.** Such a block raises `ClosedError`, and does not see the transfer's own error. As everywhere, the tasks of `asyncio.wait` and `shield` need their own `guard_work`.
 
+**Open.** A second tester found that a transfer which the body of a `TaskGroup` awaits leaves the group's tasks running: the block does not await them yet. Stop them first, or transfer in a task of the group. Counting every group of the task as work would also cancel a block inside an unrelated group, and asyncio does not record which was entered first. No fix was tried. `TestKnownIssuePythonTransferInTaskGroupBodyLeavesTasksRunning` shows it.
+
 **Test.** `test_transfer_first_stops_sibling_of_its_task`.

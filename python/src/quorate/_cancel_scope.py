@@ -30,6 +30,10 @@ _BURST_INTERVAL = 0.05
 active_scopes: set[CancelScope] = set()
 # The scopes whose blocks have ended, but whose canceled tasks have not.
 _exiting_scopes: set[CancelScope] = set()
+# The active scopes of each task. A cancellation by one of them also ends the blocks of the others.
+_scopes_by_task: dict[asyncio.Task[Any], list[CancelScope]] = {}
+# The tasks that wait in exit_with_children. They run no work, and a cancellation would start the release.
+_exiting_tasks: set[asyncio.Task[Any] | None] = set()
 
 
 def list_unfinished_scopes() -> set[CancelScope]:
@@ -84,6 +88,7 @@ class CancelScope(Block):
         self._exit_listeners: list[Callable[[None], object]] = []
         ownership.blocks.append(self)
         active_scopes.add(self)
+        _scopes_by_task.setdefault(task, []).append(self)
 
     def call_soon(self, function: Callable[[], object]) -> None:
         """Run function on the task's event loop. A closed loop runs no work."""
@@ -123,11 +128,13 @@ class CancelScope(Block):
         return max(self.repetition_time, self._executor_deadline if has_step else 0)
 
     def _adopt_children(self, children: set[Child]) -> None:
-        for child in children:
-            if isinstance(child, futures.Future):
-                self._executor_steps.add(child)
-            else:
-                self._children.add(child)
+        """The task's other scopes get the steps too, because they cannot find them after the cancellation."""
+        self._children |= {child for child in children if isinstance(child, asyncio.Task)}
+        if steps := {child for child in children if isinstance(child, futures.Future)}:
+            for scope in {self, *_scopes_by_task.get(self.task, ())}:
+                scope._executor_steps = {step for step in scope._executor_steps if not step.done()} | steps
+                if not scope._cause and not scope.ownership.get_stop_cause():
+                    scope._executor_deadline = read_clock() + scope.ownership.get_time_until(1)
 
     def _adopt_group_tasks(self) -> None:
         for group in list(filter(has_canceled_tasks, self._tasks_by_group)):
@@ -139,6 +146,8 @@ class CancelScope(Block):
         self._children = {child for child in self._children if not child.done()}
         if not is_active and not self._children:
             return
+        if self._round_count and self.task in _exiting_tasks:
+            is_active = False
         self._adopt_children(find_awaited_tasks([self.task, *self._children] if is_active else self._children))
         # The first cancellation reaches the children through their parents.
         for child in self._children if self._round_count else ():
@@ -155,7 +164,12 @@ class CancelScope(Block):
             self._exit_block(error_type)
         finally:
             if self._children_ended and error_type is not GeneratorExit:
-                await self._children_ended
+                task = asyncio.current_task()
+                _exiting_tasks.add(task)
+                try:
+                    await self._children_ended
+                finally:
+                    _exiting_tasks.discard(task)
 
     async def _wait_for_children(self) -> None:
         """A child's cleanup can await a further step, so the steps come last."""
@@ -176,7 +190,12 @@ class CancelScope(Block):
         _exiting_scopes.add(self)
         active_scopes.discard(self)
         self.start_deferred_checks()
-        self._adopt_group_tasks()
+        task_scopes = _scopes_by_task[self.task]
+        for scope in task_scopes.copy():
+            scope._adopt_group_tasks()
+        task_scopes.remove(self)
+        if not task_scopes:
+            del _scopes_by_task[self.task]
         self._tasks_by_group.clear()
         self._children = {child for child in self._children if not child.done()}
         if self._children or not all(step.done() for step in self._executor_steps):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import gc
 import inspect
 from collections.abc import Callable, Iterable
 from concurrent import futures
@@ -13,6 +14,7 @@ from typing import Any
 Child = asyncio.Task[Any] | futures.Future[Any]
 
 _release_waiter = getattr(asyncio.tasks, "_release_waiter", None)
+_WAIT_FOR_CODE = getattr(asyncio.tasks.wait_for, "__code__", None)
 # It lasts for one iteration of a loop, in which thousands of blocks can be canceled.
 _indexes_by_loop: dict[asyncio.AbstractEventLoop, dict[object, list[asyncio.Task[Any]]]] = {}
 
@@ -38,6 +40,25 @@ def _get_wrapped_future(done_callback: Callable[..., object]) -> object:
     return next((source for source in sources if isinstance(source, futures.Future)), None)
 
 
+def _get_wait_for_future(task: object) -> object:
+    """Return the future for which task waits in wait_for, or None. Before Python 3.12, only the frame refers to it."""
+    awaited: object = task.get_coro() if isinstance(task, asyncio.Task) else None
+    while awaited is not None:
+        if inspect.iscoroutine(awaited):
+            if awaited.cr_code is _WAIT_FOR_CODE and awaited.cr_frame:
+                future = awaited.cr_frame.f_locals.get("fut")
+                return future if isinstance(future, asyncio.Future) else None
+            awaited = awaited.cr_await
+        else:
+            # The awaitable of __anext__ has no attribute for its generator.
+            awaited = next((other.ag_await for other in gc.get_referents(awaited) if inspect.isasyncgen(other)), None)
+    return None
+
+
+def _list_awaited_futures(task: object) -> list[object]:
+    return [getattr(task, "_fut_waiter", None), _get_wait_for_future(task)]
+
+
 def _index_children() -> dict[object, list[asyncio.Task[Any]]]:
     """Return the tasks of the running loop by the futures that their end notifies, and by their TaskGroup's parent."""
     loop = asyncio.get_running_loop()
@@ -56,7 +77,7 @@ def find_awaited_tasks(parents: Iterable[Child]) -> set[Child]:
 
     asyncio forwards at least one cancellation to each of them. That excludes the tasks of shield and wait.
     """
-    return _find_tasks([getattr(parent, "_fut_waiter", None) for parent in parents])
+    return _find_tasks([future for parent in parents for future in _list_awaited_futures(parent)])
 
 
 def _find_tasks(pending: list[object]) -> set[Child]:
@@ -66,7 +87,7 @@ def _find_tasks(pending: list[object]) -> set[Child]:
     while pending:
         if (future := pending.pop()) not in visited:
             visited.add(future)
-            pending.append(getattr(future, "_fut_waiter", None))
+            pending += _list_awaited_futures(future)
             pending += getattr(future, "_children", ())
             pending += children_by_future.get(future, ())
             pending += [_get_wrapped_future(callback) for callback, _ in getattr(future, "_callbacks", None) or ()]
