@@ -11,3 +11,5 @@
 **Cost.** Three more commits per adoption with the flag.
 
 **Tests.** `TestKilledSuccessorOfReleaseAtExitEndsItsLease`, `TestAdoptedLockOfReleaseAtExitMovesBeforeItsWork`.
+
+A check that the lock outlasts a killed `lock` while its guard is stopped was dropped as unreliable. With `lock` stopped first, it still failed 51 of 120 runs. In 30 traced failures the guard had exited, probably because the kernel continues a stopped process group that becomes orphaned. A tester's script with another setup passed 8 of 8.
