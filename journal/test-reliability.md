@@ -68,7 +68,8 @@ Its least quota is now 0.5, so it is stricter. Four runs then served 3,500 to 5,
 
 `TestLargeResponsesStreamThroughBothTiers` failed in the race suite on an Intel machine with Linux 7.3: a rack proxy had 328 MiB, and the limit is 288. It had 318 to 347 in all twelve runs there, and 318 to 338 before the changes for speed.
 Its live heap was at most 19 MB and its whole heap 88, as designed. An idle rack proxy of that build had 116 MiB. Why earlier machines stayed below the limit was not traced.
-A race build now deducts each proxy's memory from before the first request. The ordinary build, which `make test` runs, keeps the absolute limit.
+Deducting a race build's initial memory was not enough: the rest was 249 to 298 MiB in nine runs. The test measured the detector, so both builds now limit the heap's largest size to 192 MiB. The ordinary build also keeps its absolute limit of resident memory.
+A rack proxy's `HeapSys` is 126 to 139 MiB in both builds, and was 123 to 131 at `afa18316`. Its difference from the 88 above was not traced. So the race build's limit is looser in numbers than before. No proxy that buffers whole responses was run against it.
 
 ## A random interval in a unit test
 

@@ -110,14 +110,8 @@ func TestLargeResponsesStreamThroughBothTiers(t *testing.T) {
 	t.Parallel()
 	const keyCount, listCount = 96, 6
 	c := cluster.Start(t, cluster.Options{})
-	host, racks := startTiers(c)
-	// A race build has about 100 MiB before its first request, and its shadow memory then triples the heap.
-	initialBytes := map[*cluster.Endpoint]uint64{}
-	if memory.IsRaceBuild() {
-		for _, proxy := range append(racks, host) {
-			initialBytes[proxy] = readPeakMemoryBytes(t, proxy.Process)
-		}
-	}
+	racks := []*cluster.Endpoint{c.StartProxy("--cores", "2", "--pprof"), c.StartProxy("--cores", "2", "--pprof")}
+	host := c.StartProxyTo([]string{racks[0].ClientAddress, racks[1].ClientAddress}, "--pprof")
 	client, ctx := host.NewClient(), newContext(t)
 	revisions := putLargeValues(t, host.ClientAddress, keyCount)
 	var lists errgroup.Group
@@ -136,11 +130,22 @@ func TestLargeResponsesStreamThroughBothTiers(t *testing.T) {
 		t.Errorf("delete has revision %d and %d previous values", deletion.Header.Revision, len(deletion.PrevKvs))
 	}
 	for _, proxy := range append(racks, host) {
-		peakBytes := readPeakMemoryBytes(t, proxy.Process) - initialBytes[proxy]
-		if t.Logf("%s had at most %d MiB", proxy.Name, peakBytes>>20); peakBytes > listCount*keyCount*largeValueBytes/2 {
-			t.Errorf("%s held over half of the lists in memory", proxy.Name)
+		const listBytes = listCount * keyCount * largeValueBytes
+		heapBytes := readPeakHeapBytes(t, proxy)
+		if t.Logf("%s had a heap of at most %d MiB", proxy.Name, heapBytes>>20); heapBytes > listBytes/3 {
+			t.Errorf("%s held over a third of the lists in its heap", proxy.Name)
+		}
+		// Most resident memory of a race build is the detector's.
+		if peakBytes := readPeakMemoryBytes(t, proxy.Process); !memory.IsRaceBuild() && peakBytes > listBytes/2 {
+			t.Errorf("%s had %d MiB, and so held over half of the lists in memory", proxy.Name, peakBytes>>20)
 		}
 	}
+}
+
+// readPeakHeapBytes returns the runtime's HeapSys, which includes released spans, and so estimates the heap's largest size.
+func readPeakHeapBytes(t *testing.T, proxy *cluster.Endpoint) int {
+	match := regexp.MustCompile(`# HeapSys = (\d+)`).FindSubmatch(proxy.FetchPage("/debug/pprof/heap?debug=1"))
+	return testutil.RequireResult(strconv.Atoi(string(match[1])))(t)
 }
 
 // The list exceeds all windows and buffers on its path, so its upstream fails in the middle of it.
